@@ -114,7 +114,7 @@ public final class Backup {
    * snapshot could have a value that another site had already deleted.
    */
   private boolean awaitEarlierWrites() throws InterruptedException {
-    ChangeFeed feed = ChangeFeed.openForBackup(client, ChangeFeed.fetchCurrentPosition(client));
+    ChangeFeed feed = ChangeFeed.openCurrentForBackup(client);
     BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
     while (bounded.nextBatch() != null) {
       onProgress.accept(0);

@@ -96,8 +96,17 @@ public final class ChangeFeed {
 
   /** Returns the position after what the client's site has applied, to watch only later writes. */
   public static FeedPosition fetchCurrentPosition(LinealClient client) throws InterruptedException {
-    List<ChangePage> pages =
-        open(client, FeedPosition.createEmpty(client)).fetchFirstPages(Start.CURRENT);
+    return open(client, FeedPosition.createEmpty(client)).fetchCurrentPosition();
+  }
+
+  /** Like {@link #openForBackup}, at the result of {@link #fetchCurrentPosition(LinealClient)}. */
+  public static ChangeFeed openCurrentForBackup(LinealClient client) throws InterruptedException {
+    return openForBackup(
+        client, openForBackup(client, FeedPosition.createEmpty(client)).fetchCurrentPosition());
+  }
+
+  private FeedPosition fetchCurrentPosition() throws InterruptedException {
+    List<ChangePage> pages = fetchFirstPages(Start.CURRENT);
     return new FeedPosition(pages.stream().map(ChangePage::position).toList());
   }
 

@@ -163,7 +163,9 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     int shardIndex = hello.shard() % shards.size();
     if (hello.node() == HelloFrame.CLIENT) {
       checkCluster(hello);
-      return clientsByShard.get(shardIndex).createConnection(authenticateClient(hello, channel));
+      return clientsByShard
+          .get(shardIndex)
+          .createConnection(hello, authenticateClient(hello, channel));
     }
     network.validateHello(hello, channel);
     Shard shard = hello.shard() == HelloFrame.CONTROL_SHARD ? controlShard : shards.get(shardIndex);

@@ -1,10 +1,19 @@
 package io.lineal.server;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.lineal.client.Write;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.WelcomeFrame;
+import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.queue.QueueMismatchException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +21,8 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +78,35 @@ class StartupTest {
     StorageNode.start(config, NODE).close();
 
     assertThat(Files.readAllLines(file)).contains("format=2");
+  }
+
+  @Test
+  void clientOfAKnownClusterCannotWriteBeforeTheNodeKnowsItsOwn() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, /* siteCount= */ 2, 1, 2);
+    try (TestCluster cluster = new TestCluster(config)) {
+      cluster.startQueue(0);
+      cluster.startNode(0);
+      // The leaders have no cluster ID until the second site has started.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.listPartitions(0, "leader").size() == 2);
+      try (WireClient client = new WireClient(cluster.getNode(0))) {
+        client.send(HelloFrame.forClient(0, /* clusterId= */ 77, ""));
+        client.receive(WelcomeFrame.class);
+        Write write = Write.update(Map.of("name", "Ada"));
+
+        // In its first 3 s, a node refuses every request.
+        await()
+            .during(Duration.ofSeconds(4))
+            .atMost(Duration.ofSeconds(20))
+            .until(
+                () -> {
+                  long deadline = DeadlineClock.SYSTEM.getNanos() + SECONDS.toNanos(1);
+                  return client.call(new WriteFrame(write.toRequest(1, Key.of("a"), deadline, 1)));
+                },
+                reply -> reply.status() == Status.NOT_LEADER);
+      }
+    }
   }
 
   @ParameterizedTest

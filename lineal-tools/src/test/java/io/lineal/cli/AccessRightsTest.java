@@ -329,6 +329,17 @@ final class AccessRightsTest {
   }
 
   @Test
+  void logsABackupThatIsRefusedAtItsFirstRequest() throws IOException {
+    try (LinealClient client = secured.createBuilder(writer).connect()) {
+      assertThatThrownBy(() -> ChangeFeed.openCurrentForBackup(client))
+          .hasMessageContaining("lacks the read right");
+    }
+
+    assertThat(secured.readLog(secured.getNode()))
+        .contains("identity=writer operation=BACKUP allowed=false");
+  }
+
+  @Test
   void feedOmitsExcludedFieldsAndNeedsReadRight() throws InterruptedException {
     try (LinealClient client = secured.createBuilder(profile).connect()) {
       ChangeFeed feed = ChangeFeed.open(client, FeedPosition.createEmpty(client));

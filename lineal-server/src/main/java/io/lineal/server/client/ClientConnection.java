@@ -10,6 +10,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
+import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PullFrame;
@@ -40,6 +41,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private static final long MAX_HAND_OFF_BYTES = 16 << 20;
 
   private final ClientService service;
+  private final HelloFrame hello;
   private final Principal principal;
   private final ClientConnections connections;
   private final RecordRequests recordRequests;
@@ -53,15 +55,18 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private long bytesToSkip;
   private long handOffBytes;
   private boolean subscribedToTopology;
+  private boolean clusterAccepted;
 
   ClientConnection(
       Shard shard,
       NodeIdentity identity,
       ClientService service,
+      HelloFrame hello,
       Principal principal,
       ClientConnections connections) {
     super(shard, SILENCE_TIMEOUT, identity);
     this.service = service;
+    this.hello = hello;
     this.principal = principal;
     this.connections = connections;
     this.recordRequests = new RecordRequests(service, principal, this::submitRequest);
@@ -154,7 +159,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private void submitRequest(Request request, Responder responder) {
     ReplicaRunner replica = service.findReplica(request.key().getSlot());
-    if (replica == null) {
+    if (replica == null || !isClusterAccepted()) {
       refuseRequest(request, Status.NOT_LEADER, responder);
     } else if (replica.getShard() == shard) {
       replica.handleRequest(request, responder);
@@ -164,6 +169,12 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     } else {
       handOffRequest(replica, request, responder);
     }
+  }
+
+  /** F9: a node admits a client before it knows its cluster's ID, which may then be another. */
+  private boolean isClusterAccepted() {
+    clusterAccepted = clusterAccepted || hello.acceptsCluster(service.getTopology().clusterId());
+    return clusterAccepted;
   }
 
   private void handOffRequest(ReplicaRunner replica, Request request, Responder responder) {

@@ -1,5 +1,6 @@
 package io.lineal.server.client;
 
+import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.security.Principal;
 import io.lineal.server.net.FramedConnection;
 import io.lineal.server.net.NodeIdentity;
@@ -33,8 +34,8 @@ public final class ClientConnections {
   }
 
   /** May be called on any thread. */
-  public FramedConnection createConnection(Principal principal) {
-    return new ClientConnection(shard, identity, service, principal, this);
+  public FramedConnection createConnection(HelloFrame hello, Principal principal) {
+    return new ClientConnection(shard, identity, service, hello, principal, this);
   }
 
   /**
