@@ -12,6 +12,8 @@ The default now stops, and asks for `--quotes`, at a sign that quotes are values
 quotes inside other cells. The first 64 KiB are checked before any row is written. Stopping at every quote was rejected, because it would refuse Excel's files. So a file whose only quotes
 surround values with a comma is still read as Excel means it; nothing in it tells the two apart.
 
+A model tester of this fix showed that a stop after those 64 KiB advised a rerun that skipped the rows already imported without their quotes. The message now names the first such line, and asks for `--overwrite`.
+
 Cost: a TSV file with a plain header and needlessly quoted cells needs `--quotes enclose`.
 
 ## Row of totals

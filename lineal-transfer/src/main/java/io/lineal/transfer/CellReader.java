@@ -74,7 +74,7 @@ final class CellReader {
       }
       return null;
     } catch (JsonProcessingException e) {
-      throw new IOException(
+      throw new QuoteException(
           "line "
               + lineNumber
               + ": a quote is unbalanced or misplaced, or a cell is too long; if quotes are part of the values, pass --quotes literal",

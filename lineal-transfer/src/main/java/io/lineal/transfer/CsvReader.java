@@ -47,6 +47,7 @@ public final class CsvReader implements RowReader {
 
   private boolean hasEnclosingQuotes;
   private boolean hasLiteralQuotes;
+  private long firstEnclosedLine;
   private @Nullable String quoteAmbiguity;
 
   private CsvReader(Reader input, CsvDialect dialect, String keyColumn) throws IOException {
@@ -94,13 +95,10 @@ public final class CsvReader implements RowReader {
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    List<String> cells = cellReader.readCells();
+    List<String> cells = readCheckedCells();
     if (cells == null) {
       return null;
     }
-    checkEncoding(cells);
-    checkQuotes(cells);
-    checkNoAmbiguity();
     if (cells.size() != header.size()) {
       throw new IllegalArgumentException(
           "the row has " + cells.size() + " cells; the header has " + header.size());
@@ -133,6 +131,33 @@ public final class CsvReader implements RowReader {
   @Override
   public long getLineNumber() {
     return cellReader.getLineNumber();
+  }
+
+  private @Nullable List<String> readCheckedCells() throws IOException {
+    try {
+      List<String> cells = cellReader.readCells();
+      if (cells != null) {
+        checkEncoding(cells);
+        checkQuotes(cells);
+        checkNoAmbiguity();
+        if (firstEnclosedLine == 0
+            && IntStream.range(0, cells.size()).anyMatch(cellReader::isQuoted)) {
+          firstEnclosedLine = getLineNumber();
+        }
+      }
+      return cells;
+    } catch (QuoteException e) {
+      if (firstEnclosedLine == 0) {
+        throw e;
+      }
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "%s. Also check line %d: that row and later ones were imported without their enclosing quotes, so --quotes literal also needs --overwrite, and no --start-line",
+              e.getMessage(),
+              firstEnclosedLine),
+          e);
+    }
   }
 
   private void checkCell(int index, String cell) {
@@ -169,7 +194,7 @@ public final class CsvReader implements RowReader {
 
   private void checkNoAmbiguity() throws IOException {
     if (quoteAmbiguity != null) {
-      throw new IOException(quoteAmbiguity);
+      throw new QuoteException(quoteAmbiguity);
     }
   }
 
@@ -227,7 +252,7 @@ public final class CsvReader implements RowReader {
       String[] lines = cell.split("\r\n|\r|\n", -1);
       if (index + 1 + countDelimiters(lines[0]) == header.size()
           && countDelimiters(lines[lines.length - 1]) + cells.size() - index == header.size()) {
-        throw new IOException(
+        throw new QuoteException(
             String.format(
                 Locale.ROOT,
                 "line %d: the quote in column %d joins %d lines that are also valid as separate rows; pass --quotes literal if quotes are part of the values, or else --quotes enclose",

@@ -205,6 +205,14 @@ final class BulkImporterTest implements BulkImporter.Listener {
   }
 
   @Test
+  void lateStopNamesTheFirstRowThatHasLostItsQuotes() {
+    String text = "key\tnick\na\t\"Ace, Jr.\"\n" + "\n".repeat(70_000) + "b\t\"Ada\"\n";
+
+    assertThatThrownBy(() -> importText(text, 1))
+        .hasMessageContainingAll("line 70003", "line 2:", "--overwrite");
+  }
+
+  @Test
   void strayQuotesLateInTheFileStopImportUnlessQuotesAreSaidToEnclose() throws IOException {
     String text = "key,bio\n" + "\n".repeat(70_000) + "a,\"one\nb,two\"\n";
 
