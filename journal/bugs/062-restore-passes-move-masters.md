@@ -19,10 +19,14 @@ Every write of a restore names the master that the record had in the old cluster
 A lead pointed to a second way to lose the master: site names came from the last increment's manifest only, so a restore to a time before a site's removal
 could not name that site. They now come from the whole chain.
 
+A model tester of this fix found that `--resume` then failed for good after a takeover, because its updates named the lost site. Only active sites are chosen now.
+
 ## Cost
+
+A later pass fails while the master site of one of its records is drained, as a first pass always did.
 
 Updates of later passes load their record at the master, as any write that names a master does.
 
 ## Tests
 
-`RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`, `RestorePointTest.namesASiteThatWasRemovedWithinTheChain`.
+`RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`, `RestorePointTest.namesASiteThatWasRemovedWithinTheChain`, `RestorePassTest`.

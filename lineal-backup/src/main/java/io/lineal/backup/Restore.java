@@ -85,7 +85,8 @@ public final class Restore {
       // An attempt that has not closed the cluster has left nothing to continue.
       boolean isFirstPass = !resume || (phase == RestorePhase.NONE && note.isUnfinished());
       RestorePoint remainder = isFirstPass ? startRestore(note, phase) : resumeRestore(note, phase);
-      RestorePass pass = new RestorePass(client, remainder, isFirstPass, onProgress);
+      RestorePass pass =
+          new RestorePass(client, remainder, isFirstPass, admin.fetchInactiveSites(), onProgress);
       boolean isWritten = isWritten(note, phase);
       if (!isWritten) {
         runPass(pass, temporaryDirectory);
@@ -196,14 +197,21 @@ public final class Restore {
     return remainder;
   }
 
-  /** Closes every site, and reopens them if one has ordered a write since it was found empty. */
+  /** Closes every site, and reopens them if a client has written since they were found empty. */
   private void closeCluster(RestoreNote note) throws IOException, InterruptedException {
-    admin.startRestore();
     Optional<ClusterCursors> emptyCursors = note.findEmptyCursors();
+    if (emptyCursors.isPresent() && !note.hasSentStart() && !admin.sendStart()) {
+      note.recordStartSent();
+    }
+    admin.startRestore();
     if (emptyCursors.isEmpty()) {
       return;
     }
     if (!admin.fetchEnds().isCoveredBy(emptyCursors.get())) {
+      if (!note.hasSentStart()) {
+        throw new IOException(
+            "another restore has closed the cluster and written to it; continue that one from its own directory");
+      }
       note.recordRefusal();
       throw reopenCluster();
     }

@@ -23,11 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads a cluster's {@code restore.generation}, and reads and advances its restore phase (W7). */
@@ -53,6 +55,36 @@ record RestoreAdmin(Admin admin) {
       }
       sleepUnlessExpired(startNanos, "a partition has no leader");
     }
+  }
+
+  /**
+   * Orders the start once, and returns true if an earlier order had closed the cluster. Each node
+   * gets the status request directly before the command, so a pause of this process cannot make the
+   * answer stale.
+   */
+  boolean sendStart() throws IOException {
+    List<CompletableFuture<String>> statuses = new ArrayList<>();
+    for (int node : admin.getNodeIds()) {
+      statuses.add(admin.getNodeStatusAsync(node).exceptionally(_ -> ""));
+      var _ = admin.runCommandAsync(node, new StartRestore()); // startRestore repeats it.
+    }
+    List<RestorePhase> phases = new ArrayList<>();
+    for (CompletableFuture<String> status : statuses) {
+      if (!status.join().isEmpty()) {
+        NodeStatus.parseJson(status.join())
+            .streamReplicas()
+            .filter(ReplicaStatus::leader)
+            .forEach(leader -> phases.add(leader.siteCondition().restorePhase()));
+      }
+    }
+    return !phases.isEmpty() && !phases.contains(RestorePhase.NONE);
+  }
+
+  /** Returns the sites that were removed or taken over, and so can master no record. */
+  Set<Integer> fetchInactiveSites() throws IOException, InterruptedException {
+    return fetchConditions().stream()
+        .flatMap(condition -> condition.inactiveSites().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns once every site refuses all requests except the writes of a restore. */

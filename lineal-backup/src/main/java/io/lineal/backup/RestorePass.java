@@ -11,27 +11,34 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Writes the records and changes of a {@link RestorePoint} into a cluster that is closed (W7). */
 final class RestorePass {
-  private final LinealClient client;
   private final RestorePoint point;
   private final LongConsumer onProgress;
   private final WriteWindow window;
   private final boolean isClusterEmpty;
-  private final List<String> oldSiteNames;
+
+  /** Indexed by the site IDs of the old cluster. */
+  private final List<Integer> masterSites;
+
   private long recordCount;
   private long tombstoneCount;
 
   /** Unless {@code isClusterEmpty} is true, the pass replaces records that differ from its own. */
   RestorePass(
-      LinealClient client, RestorePoint point, boolean isClusterEmpty, LongConsumer onProgress) {
-    this.client = client;
+      LinealClient client,
+      RestorePoint point,
+      boolean isClusterEmpty,
+      Set<Integer> inactiveSites,
+      LongConsumer onProgress) {
     this.point = point;
     this.isClusterEmpty = isClusterEmpty;
     this.onProgress = onProgress;
-    this.oldSiteNames = point.listSiteNames();
+    this.masterSites = mapMasterSites(point.listSiteNames(), client.getSiteNames(), inactiveSites);
     this.window = new WriteWindow(client, "record", this::handleOutcome);
   }
 
@@ -97,7 +104,7 @@ final class RestorePass {
       throws IOException {
     window.submit(
         key,
-        write.withMasterSite(selectMasterSite(oldMasterSite)),
+        write.withMasterSite(masterSites.get(oldMasterSite)),
         fieldBytes,
         recordCount + tombstoneCount);
   }
@@ -110,14 +117,17 @@ final class RestorePass {
     }
   }
 
-  /** A record keeps its master site if the cluster has a site of that name. */
-  private int selectMasterSite(int oldMasterSite) {
-    List<String> siteNames = client.getSiteNames();
-    int site = siteNames.indexOf(SiteNames.getName(oldSiteNames, oldMasterSite));
-    if (site >= 0) {
-      return site;
-    }
-    List<Integer> sites = SiteNames.listIds(siteNames);
-    return sites.get(oldMasterSite % sites.size());
+  /** A record keeps its master site if the cluster has an active site of that name. */
+  static List<Integer> mapMasterSites(
+      List<String> oldNames, List<String> newNames, Set<Integer> inactiveSites) {
+    List<Integer> sites =
+        SiteNames.listIds(newNames).stream().filter(site -> !inactiveSites.contains(site)).toList();
+    return IntStream.range(0, oldNames.size())
+        .mapToObj(
+            oldSite -> {
+              int site = newNames.indexOf(SiteNames.getName(oldNames, oldSite));
+              return sites.contains(site) ? site : sites.get(oldSite % sites.size());
+            })
+        .toList();
   }
 }

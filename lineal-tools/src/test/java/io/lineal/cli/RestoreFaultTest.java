@@ -79,16 +79,7 @@ final class RestoreFaultTest {
     try (LocalCluster target = LocalCluster.start(TARGET_OPTIONS);
         LinealClient west = connectClient(target, WEST);
         LinealClient east = connectClient(target, EAST)) {
-      // An attempt that fails before it has closed the cluster leaves its note.
-      LinealClient failing =
-          runBeforeCommand(
-              west,
-              new StartRestore(),
-              () -> {
-                throw new CancellationException();
-              });
-      assertThatThrownBy(() -> restore(failing, backup, /* resume= */ false))
-          .isInstanceOf(CancellationException.class);
+      failBeforeClosing(west, backup);
       setPassword(east, "user", "from client");
       runAt(target, "restore", backup, "--resume").assertFailure(1, "the cluster has records");
       write(east, "user", Write.delete());
@@ -122,6 +113,10 @@ final class RestoreFaultTest {
         LinealClient east = connectClient(target, EAST)) {
       checkGenerationOfNeighbor(target, backup, olderBackup);
 
+      Path copy = Files.createDirectories(directory.resolve("elsewhere/week-02"));
+      Files.move(olderBackup.resolve("000001"), copy.resolve("000001"));
+      failBeforeClosing(west, copy);
+
       List<CommandResult> overlapping = new ArrayList<>();
       new Restore(
               west,
@@ -129,6 +124,8 @@ final class RestoreFaultTest {
               _ -> overlapping.add(runAt(target, "restore", backup, "--resume")))
           .restoreRecords(directory, /* resume= */ false, /* keepClosed= */ true);
       overlapping.getFirst().assertFailure(1, "is running");
+      runAt(target, "restore", copy, "--resume").assertFailure(1, "another restore has closed");
+      runAt(target, "get", "traveler").assertFailure(1, "has not finished");
 
       for (int pass = 2; pass <= 4; pass++) {
         write(sourceEast, "traveler", Write.update(Map.of("pass", Integer.toString(pass))));
@@ -180,6 +177,19 @@ final class RestoreFaultTest {
         assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain("erased-secret");
       }
     }
+  }
+
+  /** Such an attempt leaves its note. */
+  private void failBeforeClosing(LinealClient client, Path backup) {
+    LinealClient failing =
+        runBeforeCommand(
+            client,
+            new StartRestore(),
+            () -> {
+              throw new CancellationException();
+            });
+    assertThatThrownBy(() -> restore(failing, backup, /* resume= */ false))
+        .isInstanceOf(CancellationException.class);
   }
 
   private void healSource() {
