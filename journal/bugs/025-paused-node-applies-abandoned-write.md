@@ -32,6 +32,10 @@ The native port does not have the bug. Its client sends an absolute deadline on 
 The first version passed the original case and its unit tests, and failed with 300 connections in the accept queue: 272 of their writes were applied. It took a pass of fewer
 than 16 accepts for an empty queue. That holds for NIO, which the tests used, but Netty's epoll transport ends a pass after one. The server socket's allocator now continues until none is left.
 
+A model tester found that too, and a regression: an HTTP connection with four requests outstanding got 503 and 504 after 2 s. The node suspended reading in every
+read loop, so the socket never counted as emptied, and the bound stayed at the start of the busy period. Now a read that does not fill its buffer proves that the socket was empty,
+and HTTP reads up to 4 MiB ahead (`RequestDeadlineTest.chargesNoRequestForTheAgeOfABusyConnection`). A client that keeps the socket full for 2 s beyond that is still charged for all of that time.
+
 Rejected on paper: dropping the requests of a closed connection. A close looks like the half-close of `nc`, and a multiplexed client gives up on a command without closing.
 The kernel's `tcpi_last_data_recv` is the age of the newest byte, and the oldest is needed.
 

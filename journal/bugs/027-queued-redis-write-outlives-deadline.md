@@ -18,8 +18,12 @@ Each command got a new 2 s when it left `KeyedQueue`. Pipelined HTTP requests ha
 A write's timeout counts from its arrival ([bug 25](025-paused-node-applies-abandoned-write.md)), through all steps of a command such as `GETSET`.
 A command that is still queued when its connection closes does not start.
 
-A late read harms nothing, and long pipelines of reads worked before. So a read still gets a full timeout at its start, unless a request of its connection was refused
-or timed out while it was waiting. Then its timeout counts from its arrival, and the reads of a stalled key end together.
+A late read harms nothing, and long pipelines of reads worked before. So a read still gets a full timeout at its start, unless a read of its connection
+timed out while it was waiting. Then its timeout counts from its arrival, and the reads of a stalled key end together.
+
+The first version broke connect-redis, as a model tester showed. A page with 60 resources sent 60 `GET` and `EXPIRE` for one remote session. The reads took a round trip each, the first `EXPIRE`
+expired behind them, and its refusal then failed the waiting reads: 63 of 180 requests got HTTP 500. Now only a read's timeout affects other reads, and consecutive reads of a key that wait
+together share one read (`SharedRead`). It starts after all of them have arrived, so each is still linearizable. Running them concurrently could have returned versions out of order. 180 of 180 succeed.
 
 Rejected on paper: a new timeout for as long as replies flow and the connection is open. It would keep long pipelines of writes working, but a multiplexed client
 gives up on a command without closing, and a vanished host never closes.
@@ -27,10 +31,10 @@ gives up on a command without closing, and a vanished host never closes.
 ## Cost
 
 A write that cannot start within 2 s is refused, where it used to be late. That hits bulk loads in one pipeline, such as `redis-cli --pipe`, and many pipelined writes to
-one remote key. To lessen it, a connection now runs 1,024 commands at once instead of 128. Reads stay at 128, because their replies can be large.
+one key. To lessen it, a connection now runs 1,024 commands at once instead of 128. Reads stay at 128, because their replies can be large.
 With two sites on a busy machine, a pipeline of 20,000 inserts ended in 1.8 s without an error. Of 100,000, 23,759 were acknowledged, 691 were unknown, and the rest were refused.
 
 ## Test
 
-`RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `pipelinedReadsTimeOutTogether` and `readThatWaitedBehindASuccessIsServed`.
+`RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `refusesAWriteThatWaitedInTheSocket`, `pipelinedReadsTimeOutTogether`, `readThatWaitedBehindWritesIsServed` and `waitingReadsOfAKeyShareOneReadUpToTheNextWrite`.
 On real processes the later write is kept, and the `PING` takes 2.1 s.

@@ -22,7 +22,7 @@ Other interfaces, and 0.2.0, can leave a record without fields. `SET NX` and `SE
 `DEL`, `EXPIRE`, `SET XX` and the expiry time after `HSET` still treat it as present, which it is for the interface that made it.
 
 In the same code: `GETDEL`, `GETEX` and `SET ... GET` answered from their read if they had nothing to write, even with a default site count above 1. That is bug 17
-in the front end. They now send an empty update on the version that they read, which waits for the sites.
+in the front end, where a model tester showed it too. They now send an empty update on the version that they read, which waits for the sites.
 
 ## Cost
 

@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A working site in one map, whose writes a test can delay or fail. */
@@ -44,6 +45,7 @@ public final class InMemorySite implements LinealClient {
   private final NavigableMap<Key, byte[]> records = new ConcurrentSkipListMap<>();
   private final Queue<CompletableFuture<Boolean>> writeGates = new ConcurrentLinkedQueue<>();
   private volatile long clusterId = 42;
+  private final AtomicInteger readCount = new AtomicInteger();
   private volatile boolean stallsReads;
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
@@ -63,6 +65,11 @@ public final class InMemorySite implements LinealClient {
     stallsReads = true;
   }
 
+  /** Returns the number of reads through the client, which include all at {@code LATEST}. */
+  public int getReadCount() {
+    return readCount.get();
+  }
+
   public ReadOptions getLastReadOptions() {
     return lastReadOptions;
   }
@@ -76,6 +83,7 @@ public final class InMemorySite implements LinealClient {
   @Override
   public CompletableFuture<VersionedRecord> getAsync(
       Key key, ReadOptions options, @Nullable Session session) {
+    readCount.incrementAndGet();
     if (stallsReads) {
       Duration timeout = Objects.requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT);
       return CompletableFuture.supplyAsync(

@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -40,7 +40,7 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
       HttpConnection connection,
       EventLoopGroup shards,
       BooleanSupplier draining) {
-    super(guard, /* windowSize= */ 1);
+    super(guard, /* windowSize= */ 1, /* readsRepliesLate= */ false);
     this.guard = guard;
     this.dispatcher = dispatcher;
     this.connection = connection;
@@ -58,7 +58,7 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
     return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
-        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos));
+        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos, null));
   }
 
   private void countRecordRequests(ReceivedRequest message) {
@@ -78,8 +78,9 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
 
   @Override
   protected ByteBuf encode(ReceivedRequest message, Response response) {
-    if (response.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
-      recordRefusal();
+    if (response.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        && message.head().method().equals(HttpMethod.GET)) {
+      recordReadTimeout();
     }
     boolean keepsAlive = !isLast(message) && !draining.getAsBoolean();
     if (!keepsAlive) {

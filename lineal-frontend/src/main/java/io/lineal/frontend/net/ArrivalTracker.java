@@ -1,6 +1,7 @@
 package io.lineal.frontend.net;
 
 import io.lineal.protocol.DeadlineClock;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,6 +24,10 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   private long earliestNanos;
   private long readNanos = DeadlineClock.SYSTEM.getNanos();
   private int readCount;
+
+  /** A read that does not fill its buffer has emptied the socket. */
+  private boolean isLastReadShort;
+
   private boolean suspended;
   private boolean hasBacklog;
   private long backlogStartNanos;
@@ -63,6 +68,7 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     updateEarliestTime();
     readCount++;
     readNanos = DeadlineClock.SYSTEM.getNanos();
+    isLastReadShort = message instanceof ByteBuf input && input.isWritable();
     if (message instanceof Channel connection) {
       connection.attr(EARLIEST_NANOS).set(earliestNanos);
     }
@@ -75,7 +81,15 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
       MaxMessagesRecvByteBufAllocator allocator =
           context.channel().config().getRecvByteBufAllocator();
       suspended = !context.channel().config().isAutoRead();
-      setBacklog(suspended || readCount >= allocator.maxMessagesPerRead());
+      boolean isEmptied =
+          isLastReadShort || (!suspended && readCount < allocator.maxMessagesPerRead());
+      if (isEmptied) {
+        setBacklog(false);
+      }
+      if (isLastReadShort) {
+        advanceEarliestTime();
+      }
+      setBacklog(suspended || !isEmptied);
       readCount = 0;
     }
     context.fireChannelReadComplete();
@@ -132,9 +146,15 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     if (suspended || readCount > 0) {
       return;
     }
+    hasBacklog &= PollClock.getNanos() - readRequestedNanos <= 0;
+    if (!hasBacklog) {
+      advanceEarliestTime();
+    }
+  }
+
+  private void advanceEarliestTime() {
     long polledNanos = PollClock.getNanos();
-    hasBacklog &= polledNanos - readRequestedNanos <= 0;
-    if (!hasBacklog && polledNanos - earliestNanos > 0) {
+    if (polledNanos - earliestNanos > 0) {
       earliestNanos = polledNanos;
     }
   }

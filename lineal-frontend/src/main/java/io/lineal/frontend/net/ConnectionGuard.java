@@ -122,6 +122,15 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;
   }
 
+  /** Returns true if reading ahead still leaves the port clear of {@link #isBudgetLow}. */
+  boolean hasReadAheadBudget() {
+    return sharedUsage.get() < limits.sharedBytes() * 2 / 5;
+  }
+
+  long getHeldBytes() {
+    return heldBytes.get();
+  }
+
   /** Returns true if this is one of the {@link OverflowConnections}, and ends after one request. */
   public boolean isOverflow() {
     return overflowAdmission != null;

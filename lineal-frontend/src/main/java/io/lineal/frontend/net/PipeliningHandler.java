@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a bounded number of a connection's requests concurrently and replies in request order. It
- * starts none while the client does not read its replies. Unless the protocol {@linkplain
- * #readsAhead reads ahead}, it stops reading while requests are waiting.
+ * starts none while the client does not read its replies, and reads ahead as {@link ReadAhead}
+ * allows.
  *
  * @param <Q> a decoded request, which holds no reference-counted buffer
  * @param <R> a reply, before encoding
@@ -53,18 +53,21 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private final ConnectionGuard guard;
+  private final ReadAhead readAhead;
   private final int windowSize;
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Queue<Exchange> running = new ArrayDeque<>();
   private long startedCount;
-  private volatile long lastRefusalNanos = DeadlineClock.SYSTEM.getNanos();
+  private volatile long lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
   private boolean closed;
   private boolean advanceScheduled;
   private @Nullable EventLoop nextEventLoop;
   private boolean moving;
 
-  protected PipeliningHandler(ConnectionGuard guard, int windowSize) {
+  /** {@code readsRepliesLate} is true if clients may write a whole pipeline before they read. */
+  protected PipeliningHandler(ConnectionGuard guard, int windowSize, boolean readsRepliesLate) {
+    this.readAhead = new ReadAhead(guard, readsRepliesLate);
     this.guard = guard;
     this.windowSize = windowSize;
   }
@@ -96,14 +99,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   /**
-   * Returns true if clients write a whole pipeline before they read a reply. Both sides would block
-   * in a write if the node stopped reading from such a client.
-   */
-  protected boolean readsAhead() {
-    return false;
-  }
-
-  /**
    * Returns what to keep of {@code request} if it was read ahead while memory is scarce: one shared
    * instance that is answered with a refusal, or else {@code request}.
    */
@@ -111,18 +106,18 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return request;
   }
 
-  /** Notes that a request was refused or has timed out. Thread-safe. */
-  protected final void recordRefusal() {
-    lastRefusalNanos = DeadlineClock.SYSTEM.getNanos();
+  /** Notes that a read has timed out. Thread-safe. */
+  protected final void recordReadTimeout() {
+    lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   }
 
   /**
    * Returns the start of the timeout for a read that starts now. A late read harms nothing, so it
-   * is not charged for its wait behind requests that succeed. Those that were waiting during a
-   * refusal are, or they would time out one after another.
+   * is not charged for its wait behind requests that succeed. Those that were waiting when a read
+   * timed out are, or they would time out one after another.
    */
   protected final long getReadStartNanos(Arrival arrival) {
-    return arrival.receivedNanos() - lastRefusalNanos < 0
+    return arrival.receivedNanos() - lastReadTimeoutNanos < 0
         ? arrival.earliestNanos()
         : DeadlineClock.SYSTEM.getNanos();
   }
@@ -151,7 +146,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     if (finishing) {
       return;
     }
-    boolean sheds = !waiting.isEmpty() && guard.isBudgetLow() && !context.channel().isWritable();
+    boolean sheds = !waiting.isEmpty() && readAhead.shouldShedRequest();
     Q request = sheds ? shedRequest(received) : received;
     Arrival arrival = guard.getArrivals().completeRequest();
     if (sheds && request.equals(waiting.getLast().request)) {
@@ -167,7 +162,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       finishing = true;
       guard.discardInput();
     }
-    if (waiting.size() > windowSize && !mayReadAhead(context)) {
+    if (waiting.size() > windowSize && !readAhead.mayRead(context.channel())) {
       setReading(context, false);
     }
   }
@@ -179,6 +174,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   @Override
   public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    readAhead.resetStall();
     scheduleAdvance(context);
   }
 
@@ -192,7 +188,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       scheduleAdvance(context);
     } else if (event instanceof ConnectionGuard.Drain) {
       dropWaitingRequests();
-      recordRefusal();
+      recordReadTimeout();
       scheduleAdvance(context);
     }
   }
@@ -207,6 +203,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     waiting.clear();
     running.clear();
+    readAhead.resetStall();
     closed = true;
   }
 
@@ -248,18 +245,14 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     // Netty's epoll transport fails a channel that resumes reading after the end of its input.
     if (!((DuplexChannel) context.channel()).isInputShutdown()) {
-      setReading(context, waiting.isEmpty() || mayReadAhead(context));
+      readAhead.updateState(context.channel(), !waiting.isEmpty(), () -> scheduleAdvance(context));
+      setReading(context, waiting.isEmpty() || readAhead.mayRead(context.channel()));
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
       finishConnection(context);
     } else if (nextEventLoop != null && running.isEmpty() && guard.isIdle()) {
       moveConnection(context, nextEventLoop);
     }
-  }
-
-  /** A client that reads its replies can be slowed down. One that does not read yet cannot. */
-  private boolean mayReadAhead(ChannelHandlerContext context) {
-    return readsAhead() && !(guard.isBudgetLow() && context.channel().isWritable());
   }
 
   private void setReading(ChannelHandlerContext context, boolean reading) {

@@ -41,6 +41,11 @@ final class KeyedQueue {
     return result;
   }
 
+  /** Returns true if a task on {@code key} would have to wait. */
+  boolean isBusy(Key key) {
+    return lastTasks.containsKey(key);
+  }
+
   private static CompletableFuture<Reply> runTask(Supplier<CompletableFuture<Reply>> task) {
     try {
       CompletableFuture<Reply> result = task.get();

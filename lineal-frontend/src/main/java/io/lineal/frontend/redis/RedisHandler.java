@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RefusedException;
-import io.lineal.client.UnknownOutcomeException;
 import io.lineal.frontend.net.Arrival;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
@@ -13,14 +12,18 @@ import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.frontend.service.SharedRead;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import io.lineal.security.Right;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -55,6 +58,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final KeyedQueue queue;
   private final WriteGate writeGate = new WriteGate();
   private final Queue<Long> runningReadSequences = new ArrayDeque<>();
+
+  /** By key, the read of the commands at the end of its queue, while none of them has started. */
+  private final Map<Key, SharedRead> unstartedReads = new HashMap<>();
+
   private final TransactionGuard transactionGuard = new TransactionGuard();
 
   RedisHandler(
@@ -64,7 +71,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       SlotMap slots,
       ConnectionState state,
       Executor eventLoop) {
-    super(guard, WINDOW_SIZE);
+    super(guard, WINDOW_SIZE, /* readsRepliesLate= */ true);
     this.commands = commands;
     this.records = records;
     this.slots = slots;
@@ -111,18 +118,32 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       runningReadSequences.add(sequence);
     }
     ReadOptions chosenOptions = state.getReadOptions();
+    SharedRead sharedRead = findSharedRead(command, keys);
     return queue.submit(
         keys,
         () -> {
+          if (sharedRead != null) {
+            unstartedReads.remove(keys.getFirst(), sharedRead);
+          }
           // The identity can have been removed or changed while the command was waiting.
           AccessPolicy policy = authorizeCommand(command, principal);
           long readStartNanos =
               command.write() ? arrival.earliestNanos() : getReadStartNanos(arrival);
-          Caller caller = new Caller(policy, results, arrival.earliestNanos(), readStartNanos);
+          Caller caller =
+              new Caller(policy, results, arrival.earliestNanos(), readStartNanos, sharedRead);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
           return startCommand(
               command, new Invocation(words, keys, options, caller, state), sequence, arrival);
         });
+  }
+
+  /** Returns the read that a command shares with its neighbours in the key's queue, if any. */
+  private @Nullable SharedRead findSharedRead(Command command, List<Key> keys) {
+    if (!command.write() && keys.size() == 1 && queue.isBusy(keys.getFirst())) {
+      return unstartedReads.computeIfAbsent(keys.getFirst(), _ -> new SharedRead());
+    }
+    keys.forEach(unstartedReads::remove);
+    return null;
   }
 
   private static AccessPolicy authorizeCommand(Command command, Principal principal) {
@@ -148,19 +169,18 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       return completedFuture(CANCELLED);
     }
     Supplier<CompletableFuture<Reply>> task =
-        () -> runOrRedirect(command, call).handle(this::convertOutcome);
+        () ->
+            runOrRedirect(command, call).exceptionally(failure -> convertFailure(command, failure));
     return command.write() ? writeGate.runWrite(call, sequence, arrival, task) : task.get();
   }
 
-  private Reply convertOutcome(Reply reply, @Nullable Throwable failure) {
-    if (failure == null) {
-      return reply;
+  private Reply convertFailure(Command command, Throwable failure) {
+    if (!command.write()
+        && LinealException.unwrap(failure) instanceof RefusedException refusal
+        && refusal.getStatus() == Status.DEADLINE_EXCEEDED) {
+      recordReadTimeout();
     }
-    Throwable cause = LinealException.unwrap(failure);
-    if (cause instanceof RefusedException || cause instanceof UnknownOutcomeException) {
-      recordRefusal();
-    }
-    return Errors.toReply(cause);
+    return Errors.toReply(failure);
   }
 
   private CompletableFuture<Reply> runOrRedirect(Command command, Invocation call) {
@@ -188,11 +208,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected boolean mayStartRequest() {
     return runningReadSequences.size() < MAX_RUNNING_READ_COUNT;
-  }
-
-  @Override
-  protected boolean readsAhead() {
-    return true;
   }
 
   /** Keeps commands without arguments, which begin and end transactions. */

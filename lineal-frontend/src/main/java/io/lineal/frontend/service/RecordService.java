@@ -78,7 +78,14 @@ public final class RecordService {
    */
   private CompletableFuture<VersionedRecord> startRead(
       Caller caller, Key key, ReadOptions options, long nowNanos) {
-    return LocalRead.start(node, key, options, selectReadLevel(caller, options), nowNanos);
+    ReadLevel level = selectReadLevel(caller, options);
+    SharedRead shared = caller.sharedRead();
+    return shared == null
+        ? LocalRead.start(node, key, options, level, nowNanos)
+        : shared.startOrJoinRead(
+            level,
+            options.minVersion(),
+            () -> LocalRead.start(node, key, options, level, nowNanos));
   }
 
   private CompletableFuture<VersionedRecord> startSessionRead(

@@ -14,6 +14,10 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -257,6 +261,34 @@ final class ConnectionLimitsTest {
           .anyMatch(reply -> reply.startsWith("-REFUSED"));
       assertThat(socket.call("PING")).isEqualTo("+PONG");
       await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  /** At half of the budget, each of the other connections would run one command at a time. */
+  @Test
+  void leavesTheBudgetToOthersWhileALongPipelineWaits() throws Exception {
+    long sharedBytes = 4 << 20;
+    int commandCount = 100_000;
+    try (TestNode node = startNode(8, sharedBytes, LONG_TIMEOUT, LONG_TIMEOUT);
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        TestSocket socket = connectToRedis(node)) {
+      CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+      String command = TestSocket.encodeCommand("HGET", "a", "f".repeat(200));
+      Future<?> sender =
+          executor.submit(
+              () -> {
+                socket.send("HSET a f 1\r\n" + command.repeat(commandCount));
+                return true;
+              });
+      await().until(() -> getBufferedBytes(node) > sharedBytes / 4.0);
+      await()
+          .during(Duration.ofMillis(500))
+          .until(() -> getBufferedBytes(node) < sharedBytes / 2.0);
+      gate.complete(true);
+
+      assertThat(socket.readReply()).isEqualTo(":1");
+      assertThat(socket.readReplies(commandCount)).containsOnly("$-1");
+      assertThat(sender).succeedsWithin(LONG_TIMEOUT);
     }
   }
 

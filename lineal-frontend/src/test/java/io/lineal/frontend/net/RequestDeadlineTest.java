@@ -3,17 +3,22 @@ package io.lineal.frontend.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.config.Settings;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
 import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write's timeout counts from its arrival at the host, whatever delays it afterwards. */
 final class RequestDeadlineTest {
@@ -75,7 +80,6 @@ final class RequestDeadlineTest {
     assertThat(redis.readReply()).isEqualTo("-REFUSED another node leads the slot");
   }
 
-  /** The HTTP port stops reading at the third request, so the last ones wait in the socket. */
   @Test
   void refusesWritesThatWaitedBehindOthers() throws Exception {
     List<CompletableFuture<Boolean>> gates =
@@ -95,6 +99,25 @@ final class RequestDeadlineTest {
     assertThat(node.getSite().get("late").isPresent()).isFalse();
   }
 
+  /** Without a budget the node cannot read ahead, so the last request waits in the socket. */
+  @Test
+  void refusesAWriteThatWaitedInTheSocket() throws Exception {
+    Duration timeout = Duration.ofMinutes(1);
+    try (TestNode limited =
+            new TestNode(Settings.DEFAULTS, new ConnectionLimits(8, 0, timeout, timeout));
+        TestSocket socket = new TestSocket(limited.getConfig(0).httpPort())) {
+      CompletableFuture<Boolean> gate = limited.getSite().holdNextWrite();
+      socket.send(formatPut("h").repeat(3));
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      socket.send(formatPut("late"));
+      socket.shutdownOutput();
+      Thread.sleep(LONG_DELAY);
+      gate.complete(true);
+
+      assertThat(socket.readToEnd()).containsOnlyOnce("HTTP/1.1 200 ");
+    }
+  }
+
   @Test
   void chargesNoRequestForAnIdleConnectionOrASlowSender() throws Exception {
     assertThat(redis.call("HSET r x 1")).isEqualTo(":1");
@@ -108,13 +131,63 @@ final class RequestDeadlineTest {
   }
 
   @Test
-  void readThatWaitedBehindASuccessIsServed() throws Exception {
+  void readThatWaitedBehindWritesIsServed() throws Exception {
     CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
-    redis.send("HSET r x 1\r\nHGET r x\r\n");
+    redis.send("HSET r x 1\r\nHSET r x 2\r\nHGET r x\r\n");
     Thread.sleep(LONG_DELAY);
     gate.complete(true);
 
-    assertThat(redis.readReplies(2)).containsExactly(":1", "1");
+    assertThat(redis.readReply()).isEqualTo(":1");
+    assertThat(redis.readReply()).startsWith("-REFUSED");
+    assertThat(redis.readReply()).isEqualTo("1");
+  }
+
+  /** Each would take a round trip to the master site, and a write behind them would expire. */
+  @Test
+  void waitingReadsOfAKeyShareOneReadUpToTheNextWrite() throws IOException {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    String reads = "HGET r x\r\nHLEN r\r\n".repeat(20);
+    redis.send("HSET r x a\r\n" + reads + "HSET r x b\r\n" + reads);
+    await().until(() -> gate.getNumberOfDependents() > 0);
+    gate.complete(true);
+
+    List<String> replies = redis.readReplies(82);
+    assertThat(replies.subList(1, 41)).containsOnly("a", ":1");
+    assertThat(replies.subList(42, 82)).containsOnly("b", ":1");
+    assertThat(node.getSite().getReadCount()).isEqualTo(2);
+  }
+
+  /** Without a budget the node cannot read ahead, so it suspends reading again and again. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 20})
+  void chargesNoRequestForTheAgeOfABusyConnection(long sharedBytes) throws Exception {
+    Duration timeout = Duration.ofMinutes(1);
+    try (TestNode limited =
+            new TestNode(
+                Settings.DEFAULTS, new ConnectionLimits(8, sharedBytes, timeout, timeout));
+        TestSocket socket = new TestSocket(limited.getConfig(0).httpPort())) {
+      Duration batchInterval = Duration.ofMillis(100);
+      long batchCount = LONG_DELAY.dividedBy(batchInterval) + 5;
+      String batch = formatPut("k").repeat(3);
+      Queue<CompletableFuture<Boolean>> gates = new ArrayDeque<>();
+      for (int index = 0; index < 3 * batchCount; index++) {
+        gates.add(limited.getSite().holdNextWrite());
+      }
+      socket.send(batch);
+      // Each batch is in the socket before the previous one ends, so the connection is never idle.
+      for (int index = 0; index < batchCount; index++) {
+        Thread.sleep(batchInterval);
+        socket.send(batch);
+        for (int request = 0; request < 3; request++) {
+          gates.remove().complete(true);
+          String line = socket.readLine();
+          while (!line.startsWith("HTTP/")) {
+            line = socket.readLine();
+          }
+          assertThat(line).isEqualTo("HTTP/1.1 200 OK");
+        }
+      }
+    }
   }
 
   /** One after another, they would take 10 minutes. */
