@@ -28,6 +28,9 @@ A file that lists the other cluster's addresses still leads to that cluster. Not
 
 `placement` is 4; 2 and 3 are read. An empty site's first contact waits for a connection in each direction.
 
+An emptied site's file must now have current addresses of one other site. A tester showed that 0.2.0 could do without, because the others dialed it. That is indistinguishable from the bug, so it stays:
+the site remains `JOINING`, and its nodes log the cause after 15 s.
+
 ## Tests
 
 `PeerSessionTest.nodeWithoutAClusterIdTakesMessagesOnlyFromASiteThatItHasDialed`, and `NodeAddressTest.nodeWithoutAReplicaKnowsItsClusterId`.

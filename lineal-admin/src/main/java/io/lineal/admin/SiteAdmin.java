@@ -8,6 +8,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
@@ -54,6 +55,14 @@ public final class SiteAdmin {
         new UndrainSite(),
         state -> state.isServing() && state != State.SERVING,
         State.SERVING::equals);
+  }
+
+  /** F11: lets the site serve without an answer from the other sites, until it stops again. */
+  public SiteReport confirmSite() throws IOException {
+    return runOrder(
+        new ConfirmSite(),
+        State.UNCONFIRMED::equals,
+        state -> state != State.UNCONFIRMED && state != State.LEADERLESS);
   }
 
   /** Rebuilds the partitions that are {@code LOST}, and returns once all partitions serve. */

@@ -32,6 +32,7 @@ public record SiteReport(
     DRAINED,
     LEAVING,
     REMOVED,
+    UNCONFIRMED,
     RESTORING,
     LOST,
     EXHAUSTED,

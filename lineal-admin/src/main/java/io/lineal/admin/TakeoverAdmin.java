@@ -8,6 +8,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.TakeoverCondition.Reason;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class TakeoverAdmin {
   /** Outlasts a failover at a survivor, and the 3 s of silence that a fence then needs. */
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final List<State> UNAVAILABLE_STATES =
+      List.of(
+          State.LEADERLESS,
+          State.LOST,
+          State.EXHAUSTED,
+          State.EXPORTING,
+          State.REBUILDING,
+          State.RETIRED);
 
   private final ClusterConfig config;
   private final SiteConnector connector;
@@ -127,6 +137,9 @@ public final class TakeoverAdmin {
       if (refusal == null && progress.isFinished()) {
         return true;
       }
+      if (refusal == null && !progress.hasStarted()) {
+        refusal = checkOrder();
+      }
       if (refusal == null) {
         refusal = sendOrder();
       }
@@ -154,9 +167,11 @@ public final class TakeoverAdmin {
      * Each partition checks these too, but one of them must not start while another would refuse.
      */
     private @Nullable String findRefusal() {
+      List<State> states =
+          progress.isFencedEverywhere() ? List.of(State.LEADERLESS) : UNAVAILABLE_STATES;
       List<String> missingSites =
           survivors.values().stream()
-              .filter(report -> report.hasPartitionIn(State.LEADERLESS))
+              .filter(report -> states.stream().anyMatch(report::hasPartitionIn))
               .map(SiteReport::site)
               .toList();
       if (!missingSites.isEmpty()) {
@@ -174,15 +189,29 @@ public final class TakeoverAdmin {
           : TakeoverRefusals.describeRefusal(Reason.STILL_HEARD, heardSites);
     }
 
+    /** A fence cannot be undone, so no partition gets the order until each would accept it. */
+    private @Nullable String checkOrder() throws IOException {
+      LinealClient proposer = selectProposer().getKey();
+      new SiteNodes(proposer.getAdmin()).sendCommand(new CheckTakeover(lostSites));
+      return findReportedRefusal(new SiteAdmin(proposer).fetchReport());
+    }
+
     /** Returns why the previous order was refused, or null. */
     private @Nullable String sendOrder() {
-      Map.Entry<LinealClient, SiteReport> proposer =
-          survivors.entrySet().stream()
-              .filter(entry -> entry.getValue().isServing())
-              .findFirst()
-              .orElseGet(survivors::firstEntry);
+      Map.Entry<LinealClient, SiteReport> proposer = selectProposer();
       new SiteNodes(proposer.getKey().getAdmin()).sendCommand(new TakeOverSites(lostSites));
-      return proposer.getValue().partitions().stream()
+      return findReportedRefusal(proposer.getValue());
+    }
+
+    private Map.Entry<LinealClient, SiteReport> selectProposer() {
+      return survivors.entrySet().stream()
+          .filter(entry -> entry.getValue().isServing())
+          .findFirst()
+          .orElseGet(survivors::firstEntry);
+    }
+
+    private @Nullable String findReportedRefusal(SiteReport report) {
+      return report.partitions().stream()
           .filter(partition -> !progress.isFenced(partition))
           .flatMap(partition -> Stream.ofNullable(partition.takeoverRefusal()))
           .findFirst()

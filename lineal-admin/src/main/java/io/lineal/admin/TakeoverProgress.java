@@ -40,7 +40,9 @@ record TakeoverProgress(
 
   /** A site that was lost during its removal needs no fence in the partitions that it has left. */
   boolean isFenced(PartitionReport partition) {
+    // A replica that has lost its data knows of no member.
     return partition.state() != State.LEADERLESS
+        && partition.state() != State.LOST
         && lostSiteIds.values().stream().noneMatch(partition.activeSiteIds()::contains);
   }
 

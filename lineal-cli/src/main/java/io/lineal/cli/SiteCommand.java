@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
       SiteMembershipCommand.Remove.class,
       SiteCommand.Drain.class,
       SiteCommand.Undrain.class,
+      SiteCommand.Confirm.class,
       SiteCommand.Rebuild.class,
       SiteTakeoverCommand.class
     })
@@ -78,6 +79,27 @@ final class SiteCommand {
     @Override
     SiteReport runOrder(SiteAdmin admin) throws IOException {
       return admin.undrainSite();
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description = "Lets a site serve that has restarted and does not reach the other sites.")
+  static final class Confirm extends Order {
+    @Option(
+        names = "--yes",
+        required = true,
+        description =
+            "Confirm that the site was neither taken over nor rebuilt. If it was, these nodes"
+                + " return old data, and acknowledge writes that are lost.")
+    private boolean confirmed;
+
+    @Override
+    SiteReport runOrder(SiteAdmin admin) throws IOException {
+      if (!confirmed) {
+        throw new IllegalArgumentException("Confirm with --yes");
+      }
+      return admin.confirmSite();
     }
   }
 

@@ -86,7 +86,8 @@ public final class PartitionReplica implements Replica {
     this.health = new ReplicaHealth(runtime, store, log);
     this.partition = Partition.open(runtime, health.getMonitoredStore());
     this.eligibility = new Eligibility(runtime, isWarm);
-    this.incarnationGuard = new IncarnationGuard(partition, health.getClock());
+    this.incarnationGuard =
+        new IncarnationGuard(partition, health.getClock(), this::hasCurrentMembership);
     this.copyReceiver = new CopyReceiver(runtime);
     this.staleReader = new StaleReader(partition);
     this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
@@ -116,13 +117,18 @@ public final class PartitionReplica implements Replica {
     runtime.metrics().requests++;
     if (isRestoring() != isRestoreWrite(request) && isReadable()) {
       responder.respond(request.requestId(), getRestoreRefusal(), 0, Bytes.EMPTY, 0);
-    } else if (role instanceof Leader leader && incarnationGuard.mayAnswer()) {
+    } else if (role instanceof Leader leader
+        && incarnationGuard.mayAnswer()
+        && incarnationGuard.isConfirmed()) {
       leader.getRouter().handleRequest(request, responder);
     } else if (isReadable()
         && !leavesReadsToLeader()
         && request instanceof ReadRequest read
         && read.level() == ReadLevel.ANY) {
       staleReader.handleRead(read, responder);
+    } else if (role instanceof Leader && isReadable() && request instanceof ReadRequest) {
+      // F11. A write is not refused for good, because it may repeat one that has committed.
+      responder.respond(request.requestId(), Status.UNREACHABLE, 0, Bytes.EMPTY, 0);
     } else {
       responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
     }
@@ -147,7 +153,7 @@ public final class PartitionReplica implements Replica {
     boolean findsEnd = pull.position() == null && pull.start() == PullRequest.Start.END;
     if (isRestoring() && !findsEnd) {
       pull.onRefusal().accept(getRestoreRefusal());
-    } else if (role instanceof Leader leader && isReadable()) {
+    } else if (role instanceof Leader leader && isReadable() && incarnationGuard.isConfirmed()) {
       leader.getFeedSource().handlePull(pull);
     } else {
       pull.onRefusal().accept(Status.NOT_LEADER);
@@ -187,7 +193,9 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handleCommand(SiteCommand command) {
-    if (role instanceof Leader leader) {
+    if (command instanceof SiteCommand.Confirm) {
+      incarnationGuard.confirmIncarnation();
+    } else if (role instanceof Leader leader) {
       leader.getSiteLifecycle().handleCommand(command);
     } else if (role instanceof Standby standby && command instanceof SiteCommand.Rebuild) {
       standby.handleRebuildCommand();
@@ -239,7 +247,8 @@ public final class PartitionReplica implements Replica {
 
   private String describeProblems(SiteCondition condition) {
     String roleProblem =
-        role instanceof Leader && (!partition.state().isServing() || isRestoring())
+        condition.state() == SiteCondition.State.UNCONFIRMED
+                || (role instanceof Leader && (!partition.state().isServing() || isRestoring()))
             ? condition.describeProblem()
             : eligibility.getProblem();
     return Stream.of(
@@ -252,6 +261,17 @@ public final class PartitionReplica implements Replica {
   }
 
   private SiteCondition getCondition() {
+    SiteCondition condition = getRoleCondition();
+    return hasCurrentMembership()
+            && condition.describeProblem().isEmpty()
+            && !incarnationGuard.isConfirmed()
+        ? condition
+            .withState(SiteCondition.State.UNCONFIRMED)
+            .withProgress(0, incarnationGuard.listAwaitedSites())
+        : condition;
+  }
+
+  private SiteCondition getRoleCondition() {
     if (role instanceof Leader leader) {
       return leader.getSiteLifecycle().getCondition();
     }
@@ -281,13 +301,13 @@ public final class PartitionReplica implements Replica {
       partition.state().boundUnknownCopies(status.site(), status.membership(), status.appended());
     } else if (message instanceof Message.MembershipReply reply) {
       incarnationGuard.handleReply(reply);
-    } else if (message instanceof Message.MembershipRequest request
-        && (role instanceof Leader || eligibility.isReadable())) {
-      returnPath.accept(
-          MessageCodec.encode(
-              new Message.MembershipReply(
-                  request.pauseCount(), partition.state().getMembership())));
+    } else if (message instanceof Message.MembershipRequest request && hasCurrentMembership()) {
+      returnPath.accept(MessageCodec.encode(incarnationGuard.createReply(request)));
     }
+  }
+
+  private boolean hasCurrentMembership() {
+    return role instanceof Leader || eligibility.isReadable();
   }
 
   /** Tells the sender that this attempt is over, so that its retry can still fail definitely. */
@@ -335,9 +355,10 @@ public final class PartitionReplica implements Replica {
    * standby, so its node must stay ready and go on taking requests.
    */
   private boolean isHealthy() {
-    return health.isImpaired()
-        ? role instanceof Leader && health.getImpairment().isSlowness()
-        : !health.getColdStart().isSlow();
+    return incarnationGuard.isConfirmed()
+        && (health.isImpaired()
+            ? role instanceof Leader && health.getImpairment().isSlowness()
+            : !health.getColdStart().isSlow());
   }
 
   private boolean leavesReadsToLeader() {

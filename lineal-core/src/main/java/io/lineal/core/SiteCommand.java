@@ -12,6 +12,9 @@ public sealed interface SiteCommand {
 
   record Undrain() implements SiteCommand {}
 
+  /** F11: the operator states that no takeover or rebuild has replaced the site's running nodes. */
+  record Confirm() implements SiteCommand {}
+
   /** F8: replaces the site's lost records by those of the other sites. */
   record Rebuild() implements SiteCommand {}
 
@@ -34,6 +37,9 @@ public sealed interface SiteCommand {
    * {@code homeSite} is {@link InsertRecord#NO_HOME_SITE}. Any site accepts this command.
    */
   record SetPrefix(KeyPrefix prefix, int homeSite) implements SiteCommand {}
+
+  /** K1: reports why a {@link Takeover} would be refused, and changes nothing. */
+  record CheckTakeover(SiteSet lostSites) implements SiteCommand {}
 
   /** K1: declares {@code lostSites} lost. Any surviving site accepts this command. */
   record Takeover(SiteSet lostSites) implements SiteCommand {}

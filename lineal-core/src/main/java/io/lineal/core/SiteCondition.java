@@ -51,6 +51,8 @@ public record SiteCondition(
     DRAINED,
     LEAVING,
     REMOVED,
+    /** F11: the replica cannot tell yet whether its site was replaced while it did not run. */
+    UNCONFIRMED,
     /** W7: the cluster has only a part of a backup. */
     RESTORING,
     /** The log or the records are gone, and only {@link SiteCommand.Rebuild} helps. */
@@ -142,6 +144,9 @@ public record SiteCondition(
   public String describeProblem() {
     return switch (state) {
       case SERVING, DRAINING, DRAINED, LEAVING -> "";
+      case UNCONFIRMED ->
+          "asking the other sites whether this site was rebuilt or taken over; if they are down,"
+              + " see `site confirm`";
       case COPYING -> "copying the records of the other sites";
       case REMOVED -> "this site was removed";
       case RESTORING -> "a restore has not finished; if it was interrupted, run `restore --resume`";

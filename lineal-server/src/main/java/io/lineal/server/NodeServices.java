@@ -19,6 +19,8 @@ import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.admin.MembershipCommand;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
+import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
+import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
 import io.lineal.protocol.admin.ReplicaCommand.RebuildReplica;
@@ -123,6 +125,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       case RebuildReplica(int partition) -> replicas.rebuildReplica(partition);
       case DrainSite _ -> replicas.submitCommand(new SiteCommand.Drain());
       case UndrainSite _ -> replicas.submitCommand(new SiteCommand.Undrain());
+      case ConfirmSite _ -> replicas.submitCommand(new SiteCommand.Confirm());
       case RebuildSite _ -> replicas.submitCommand(new SiteCommand.Rebuild());
       case RemoveSite _ -> replicas.submitCommand(new SiteCommand.Remove());
       case AddSite(int siteId) -> replicas.submitCommand(new SiteCommand.Add(siteId));
@@ -134,11 +137,15 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       case RemovePrefix(String prefix) ->
           replicas.submitCommand(
               new SiteCommand.SetPrefix(KeyPrefix.of(prefix), InsertRecord.NO_HOME_SITE));
+      case CheckTakeover(List<String> siteNames) ->
+          replicas.submitCommand(new SiteCommand.CheckTakeover(findSites(siteNames)));
       case TakeOverSites(List<String> siteNames) ->
-          replicas.submitCommand(
-              new SiteCommand.Takeover(
-                  SiteSet.of(siteNames.stream().map(this::findSite).toList())));
+          replicas.submitCommand(new SiteCommand.Takeover(findSites(siteNames)));
     }
+  }
+
+  private SiteSet findSites(List<String> names) {
+    return SiteSet.of(names.stream().map(this::findSite).toList());
   }
 
   private int findSite(String name) {

@@ -83,7 +83,11 @@ class MalformedMessageTest {
             "membership of 17 sites",
             MessageCodec.encode(
                 new Message.MembershipReply(
-                    0, membership.withMember(16, membership.getMember(0))))));
+                    0,
+                    0,
+                    false,
+                    new SequenceVector(),
+                    membership.withMember(16, membership.getMember(0))))));
   }
 
   @ParameterizedTest
@@ -112,7 +116,7 @@ class MalformedMessageTest {
         List.of(
             new Message.Pong(UNUSED_SITE, 0, new ClockReading(0, 0, 0)),
             new Message.StreamBatch(UNUSED_SITE, epoch, 0, 1, Bytes.EMPTY),
-            new Message.MembershipReply(0, membership),
+            new Message.MembershipReply(0, UNUSED_SITE, false, new SequenceVector(), membership),
             new Message.EndReply(
                 0, UNUSED_SITE, 0, new SequenceVector(UNUSED_SITE + 1), membership),
             new Message.PrefixRequest(KeyPrefix.of("unused:"), UNUSED_SITE, 0));

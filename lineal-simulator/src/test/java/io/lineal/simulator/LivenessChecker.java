@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.lineal.core.ReplicaStatus;
 import io.lineal.core.ReplicaStatus.PrefixStatus;
+import io.lineal.core.SiteCommand;
+import io.lineal.core.SiteCondition;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.PurgeRound;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Sweep;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -187,7 +191,12 @@ final class LivenessChecker {
   }
 
   /** F6, B5: each site reads and writes the records that it masters, whatever else it lacks. */
-  void checkMasteredKeysAvailable() {
+  void checkMasteredKeysAvailable(int isolatedSite) {
+    confirmIfStopped(isolatedSite);
+    SiteSet otherSites = cluster.getActiveSites().without(isolatedSite);
+    if (otherSites.size() == 1) {
+      confirmIfStopped(otherSites.toList().getFirst());
+    }
     if (cluster.configuration.importsByValue()) {
       waitUntil("replica not readable", RECOVERY_TIMEOUT, this::areReplicasReadable);
     }
@@ -196,6 +205,26 @@ final class LivenessChecker {
         "mastered key not writable",
         key -> writeKey(cluster.timelines.getMasterSite(key), key, /* siteCount= */ 1),
         key -> isInTransit(key) || isMasterLogFull(key));
+  }
+
+  /**
+   * F11: the operator confirms {@code isolatedSite} if none of its replicas has run since it last
+   * reached the other sites. Otherwise they must confirm each other.
+   */
+  private void confirmIfStopped(int isolatedSite) {
+    List<Node> nodes = cluster.getNodes(isolatedSite);
+    waitUntil("no leader", RECOVERY_TIMEOUT, () -> nodes.stream().anyMatch(Node::isLeader));
+    // Lets a confirmed standby answer a leader that has just restarted.
+    environment.loop.runFor(SECOND);
+    if (nodes.stream().allMatch(LivenessChecker::isUnconfirmed)) {
+      nodes.forEach(node -> node.run(replica -> replica.handleCommand(new SiteCommand.Confirm())));
+    }
+  }
+
+  private static boolean isUnconfirmed(Node node) {
+    ReplicaStatus status = node.getStatus();
+    return status.siteCondition().state() == SiteCondition.State.UNCONFIRMED
+        || !(status.leader() || status.readable());
   }
 
   /** F10: a site that was taken over answers nothing once it reaches another one. */

@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -27,6 +28,7 @@ class RepairScenarioTest extends ScriptedScenario {
     var _ = cluster.network.isolateSite(0);
     damageRecord(cluster.getNodes(0).subList(0, 1), KEY);
     damageRecord(cluster.getNodes(0).subList(1, 2), OTHER_KEY);
+    confirmSiteZero();
 
     assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
     assertThat(awaitVersion(update(0, OTHER_KEY, "name"))).isEqualTo(2);
@@ -66,6 +68,7 @@ class RepairScenarioTest extends ScriptedScenario {
   void recordWithoutIntactReplicaFailsAloneUntilOneIsReachable() {
     Runnable heal = cluster.network.isolateSite(0);
     damageRecord(cluster.getNodes(0), KEY);
+    confirmSiteZero();
     Client.Call read = readAny(0, KEY);
     environment.loop.runFor(5 * SECOND);
 
@@ -75,6 +78,13 @@ class RepairScenarioTest extends ScriptedScenario {
 
     heal.run();
     assertThat(awaitVersion(read)).isEqualTo(1);
+  }
+
+  /** F11: all replicas of the site have restarted during its cut. */
+  private void confirmSiteZero() {
+    for (Node node : cluster.getNodes(0)) {
+      node.run(replica -> replica.handleCommand(new SiteCommand.Confirm()));
+    }
   }
 
   private static void damageRecord(List<Node> nodes, Key key) {

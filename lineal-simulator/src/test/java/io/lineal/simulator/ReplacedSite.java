@@ -7,6 +7,7 @@ import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message.MembershipReply;
 import io.lineal.core.message.Message.MembershipRequest;
@@ -75,15 +76,18 @@ final class ReplacedSite {
 
   /** Reads {@code key} at each node and level, and passes the statuses to {@code onReply}. */
   void readEverywhere(Key key, Consumer<Status> onReply) {
+    readEverywhere(key, ReadLevel.ANY, onReply);
+    readEverywhere(key, ReadLevel.LATEST, onReply);
+  }
+
+  void readEverywhere(Key key, ReadLevel level, Consumer<Status> onReply) {
     for (int id = 0; id < replicas.size(); id++) {
       Replica replica = replicas.get(id);
       SimulatedProcess process = processes.get(id);
-      for (ReadLevel level : List.of(ReadLevel.ANY, ReadLevel.LATEST)) {
-        ReadRequest read =
-            new ReadRequest(0, key, process.getDeadlineClock().getNanos() + SECOND, level, 0);
-        process.deliverNow(
-            () -> replica.handleRequest(read, (_, status, _, _, _) -> onReply.accept(status)));
-      }
+      ReadRequest read =
+          new ReadRequest(0, key, process.getDeadlineClock().getNanos() + SECOND, level, 0);
+      process.deliverNow(
+          () -> replica.handleRequest(read, (_, status, _, _, _) -> onReply.accept(status)));
     }
   }
 
@@ -99,7 +103,9 @@ final class ReplacedSite {
                     source,
                     id,
                     0,
-                    MessageCodec.encode(new MembershipReply(request.pauseCount(), membership))));
+                    MessageCodec.encode(
+                        new MembershipReply(
+                            request.pauseCount(), 1, true, new SequenceVector(), membership))));
   }
 
   private void startNode(int id) {

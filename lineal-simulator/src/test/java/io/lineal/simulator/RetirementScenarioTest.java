@@ -4,7 +4,9 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition.State;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,21 @@ class RetirementScenarioTest extends ScriptedScenario {
     assertRetired();
     liveness.checkConvergence();
     liveness.checkKeysWritable();
+  }
+
+  @Test
+  void isolatedOldNodesServeOnlyAnyReads() {
+    oldSite.restartNodes();
+    environment.loop.runFor(60 * SECOND);
+
+    List<Status> latestReplies = new ArrayList<>();
+    oldSite.readEverywhere(KEY, ReadLevel.ANY, replies::add);
+    oldSite.readEverywhere(KEY, ReadLevel.LATEST, latestReplies::add);
+    environment.loop.runFor(SECOND);
+
+    assertThat(replies).containsExactly(Status.OK, Status.OK);
+    assertThat(latestReplies).containsExactlyInAnyOrder(Status.UNREACHABLE, Status.NOT_LEADER);
+    assertThat(oldSite.getStatuses()).noneMatch(ReplicaStatus::healthy);
   }
 
   @Test
@@ -83,7 +100,7 @@ class RetirementScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void isolatedNodesServeAgainAfterAPause() {
+  void isolatedNodesServeAnyReadsAgainAfterAPause() {
     serveInIsolation();
     oldSite.getProcesses().forEach(SimulatedProcess::pause);
     environment.loop.runFor(20 * SECOND);
@@ -94,7 +111,7 @@ class RetirementScenarioTest extends ScriptedScenario {
     assertThat(replies).contains(Status.OK);
   }
 
-  /** F6: a site that reaches no other cannot know of its rebuild, and must stay available. */
+  /** F6: a site that reaches no other cannot know of its rebuild, and serves ANY reads. */
   private void serveInIsolation() {
     oldSite.restartNodes();
     environment.loop.runFor(5 * SECOND);

@@ -129,6 +129,33 @@ class SalvageScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void rebuildWaitsForAnImpairedStandbyThatHasTheImports() {
+    writeAtSiteTwo();
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    Node standby = cluster.getNodes(1).getLast();
+    standby.crash();
+    // The standby misses this import, so it is not promoted before the rebuild.
+    awaitVersion(update(0, Key.of("uncheckpointed"), "name"));
+    environment.loop.runFor(SECOND);
+
+    Runnable heal = cluster.network.cutLinks((from, to) -> from.site == 0 && to == standby, false);
+    destroySiteZero();
+    restartWithEmptyDisks(List.of(cluster.getNodes(1).getFirst()));
+    environment.loop.runFor(10 * SECOND);
+    standby.start();
+    environment.loop.runFor(20 * SECOND);
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(STALL_NANOS);
+
+    assertThat(getCondition(0).state()).isEqualTo(SiteCondition.State.REBUILDING);
+    heal.run();
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.isAbsent(LOST_KEY)).isFalse();
+  }
+
+  @Test
   void rebuildWaitsForAStandbyThatIsStillCatchingUp() {
     writeAtSiteTwo();
     cluster.siteChanger.removeSite(2);

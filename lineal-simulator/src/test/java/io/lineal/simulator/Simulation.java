@@ -107,7 +107,7 @@ final class Simulation {
       Runnable heal = cluster.network.isolateSite(site);
       faults.repairAll();
       liveness.checkConvergenceWithout(site);
-      liveness.checkMasteredKeysAvailable();
+      liveness.checkMasteredKeysAvailable(site);
       heal.run();
     }
     environment.trace("all faults end");

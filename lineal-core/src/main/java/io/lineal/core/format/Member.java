@@ -158,6 +158,17 @@ public record Member(
             || (isDeclaredLost() && incarnation == known.incarnation));
   }
 
+  /**
+   * F12: returns true if another site knows more of this serving log than the log has. That site
+   * has the entry {@code view} and the mutations up to {@code importedSequence}.
+   */
+  public boolean isRolledBack(long lastSequence, Member view, long importedSequence) {
+    return isServing()
+        && isSameIncarnation(view)
+        && view.isActive()
+        && (view.revision > revision || importedSequence > lastSequence);
+  }
+
   /** Returns the sequence that the incarnation starts from. Earlier ones have only lower ones. */
   public long getBaseSequence() {
     return getBaseSequence(incarnation);

@@ -89,6 +89,32 @@ public final class Standbys {
     }
   }
 
+  /**
+   * Returns true if every replica of the site has a checkpoint from which it can replay the log.
+   */
+  public boolean canAllReplicasReplay() {
+    long trimmedPosition = log.getFirstPosition() - 1;
+    return replica.getCheckpoint().position() >= trimmedPosition
+        && feeds.values().stream()
+            .allMatch(feed -> feed.getCheckpointPosition() >= trimmedPosition);
+  }
+
+  /**
+   * B11: returns true if every standby follows this leader, and none lacks fewer imports. Such a
+   * standby may be too impaired for a handover (B7), and a salvage would give up what it has.
+   */
+  public boolean isLeaderBestSource() {
+    long missingCount = replica.state().getProgress().countMissingImports();
+    return feeds.values().stream()
+        .allMatch(
+            feed ->
+                feed.isFollowing()
+                    && (!feed.isCurrent()
+                        || feed.findMissingImportCount(log.getRecoveredPosition())
+                                .orElse(missingCount)
+                            >= missingCount));
+  }
+
   public boolean isAnyBacklogged() {
     return feeds.values().stream().anyMatch(StandbyFeed::isBacklogged);
   }

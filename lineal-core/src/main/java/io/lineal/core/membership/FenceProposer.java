@@ -49,11 +49,20 @@ final class FenceProposer {
 
   /** Proposes to fence {@code namedSites}, and the lost sites that need another fence. */
   void proposeFence(SiteSet namedSites) {
+    SiteSet sites = checkFence(namedSites);
+    if (!sites.isEmpty()) {
+      relayDeadlineNanos = runtime.getNanos() + MAX_RELAY_WAIT_NANOS;
+      setProposal(sites);
+    }
+  }
+
+  /** Updates {@link #getRefusal}, and returns the sites that may be proposed now, if any. */
+  SiteSet checkFence(SiteSet namedSites) {
     Membership pending = membership.getPending();
     SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY).filter(namedSites::contains);
     SiteSet sites = activeSites.union(findUnreachedSites(listSurvivors(activeSites)));
     if (sites.isEmpty() || sites.contains(runtime.getSite()) || !getProposal().isEmpty()) {
-      return;
+      return SiteSet.EMPTY;
     }
     for (Member member : pending.members()) {
       // Include the lost sites that another site proposes to fence again. The operator cannot know
@@ -61,10 +70,7 @@ final class FenceProposer {
       sites = sites.union(member.takeover().proposedSites().filter(this::isDeclaredLost));
     }
     refusal = findRefusal(sites);
-    if (refusal.equals(Refusal.NONE)) {
-      relayDeadlineNanos = runtime.getNanos() + MAX_RELAY_WAIT_NANOS;
-      setProposal(sites);
-    }
+    return refusal.equals(Refusal.NONE) ? sites : SiteSet.EMPTY;
   }
 
   void tick() {

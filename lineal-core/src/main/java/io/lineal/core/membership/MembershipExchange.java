@@ -7,6 +7,7 @@ import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.Succession;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -15,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges the memberships in the other sites' statuses into this log, and changes the phase of this
@@ -28,10 +31,14 @@ import java.util.function.Predicate;
  * SERVING    --no replica can replay; site rebuild-->         EXPORTING  (TrimmedLogRecovery)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
  * REBUILDING --the records are merged and reissued-->         SERVING    (Rebuilder)
+ * SERVING    --one has more of this log; F12-->               JOINING, with a new log ID
  * SERVING    --one has a later incarnation; F10-->            RETIRED
  * </pre>
  */
 final class MembershipExchange {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipExchange.class);
+
+  private final CommitLog commitLog;
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final MembershipController membership;
@@ -40,11 +47,23 @@ final class MembershipExchange {
   /** By site, when its last {@link SiteCommand.Add} expires. */
   private final Map<Integer, Long> admissionExpiryNanos = new HashMap<>();
 
-  MembershipExchange(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
+  private final LogMerger logMerger;
+  private final long recoveredSequence;
+  private boolean hasAcceptedStatus;
+
+  MembershipExchange(
+      ReplicaView replica,
+      CommitLog commitLog,
+      MembershipController membership,
+      List<RemoteSite> sites,
+      LogMerger logMerger) {
     this.replica = replica;
+    this.commitLog = commitLog;
     this.runtime = replica.runtime();
     this.membership = membership;
     this.sites = sites;
+    this.logMerger = logMerger;
+    this.recoveredSequence = getLastOwnSequence();
   }
 
   /** Returns false unless {@code status} is from the current log of one of the cluster's sites. */
@@ -61,6 +80,9 @@ final class MembershipExchange {
         || isRetiredBy(status.membership().getMember(runtime.getSite()).incarnation())) {
       return false;
     }
+    if (abandonIfRolledBack(status)) {
+      return false;
+    }
     if (sender.phase() == Phase.JOINING) {
       // Take only a joining sender's own entry. Its view of other sites may come from logs that
       // they have since replaced (A1).
@@ -75,6 +97,32 @@ final class MembershipExchange {
   }
 
   /**
+   * F12: gives this log a new ID if it has lost entries that the sender has seen, so that the site
+   * is {@code LOST} and the other sites ignore it. Returns true until that has committed, because
+   * the sender's cursor would seem to confirm multi-site writes (T5). A leader that is only
+   * outdated has been fenced, and cannot commit.
+   */
+  private boolean abandonIfRolledBack(SiteStatus status) {
+    int origin = runtime.getSite();
+    Member own = membership.getOwnMember();
+    // Before the first status nobody has subscribed, so no site has a mutation of this epoch.
+    long lastSequence = hasAcceptedStatus ? commitLog.getAppended().get(origin) : recoveredSequence;
+    hasAcceptedStatus = true;
+    if (own.isRolledBack(
+        Math.max(lastSequence, recoveredSequence),
+        status.membership().getMember(origin),
+        status.cursor().get(origin))) {
+      LOGGER.error(
+          "Partition {} has lost log entries that site {} has seen; start the site on its current disks, or rebuild it",
+          runtime.settings().partition(),
+          status.site());
+      membership.setOwnMember(own.withLogId(createOtherLogId(own)).withPhase(Phase.JOINING));
+    }
+    return membership.getCommitted().getMember(origin).isServing()
+        && membership.getOwnMember().phase() == Phase.JOINING;
+  }
+
+  /**
    * Returns true if an unknown sender may join. Once the cluster has an ID, that needs {@code site
    * add}, either here or at a site from which the sender has learned the ID (A1).
    */
@@ -83,6 +131,11 @@ final class MembershipExchange {
     return membership.getPending().clusterId() == 0
         || (expiryNanos != null && !runtime.hasReached(expiryNanos))
         || status.membership().clusterId() != 0;
+  }
+
+  /** Log IDs are odd, and this process may have drawn the current one. */
+  private long createOtherLogId(Member own) {
+    return own.logId() + 2 * (runtime.settings().startId() | 1);
   }
 
   void tick() {
@@ -100,7 +153,7 @@ final class MembershipExchange {
       }
 
       case EXPORTING -> {
-        if (isLogExported()) {
+        if (isLogExported() || mergeUnexportableLog()) {
           startRebuild();
         }
       }
@@ -302,18 +355,26 @@ final class MembershipExchange {
         && own.incarnation() < incarnation;
   }
 
-  /**
-   * Returns true once another site has checkpointed all of this site's mutations. Also returns true
-   * if no site has reached the base of the current incarnation, since none can then import this
-   * log.
-   */
+  /** Returns true once another site has checkpointed all of this site's mutations. */
   private boolean isLogExported() {
-    int origin = runtime.getSite();
-    long lastSequence = replica.state().getProgress().required().get(origin);
+    return listEstablishedSites().stream()
+        .anyMatch(site -> getDurableSequence(site) >= getLastOwnSequence());
+  }
+
+  /**
+   * Merges this log into the rebuild if no site has reached the base of the current incarnation,
+   * since none can then import it. Returns true once that is done.
+   */
+  private boolean mergeUnexportableLog() {
     long baseSequence = membership.getOwnMember().getBaseSequence();
-    List<RemoteSite> importers = listEstablishedSites();
-    return importers.stream().anyMatch(site -> getDurableSequence(site) >= lastSequence)
-        || importers.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
+    return listRebuildBlockers().isEmpty()
+        && listEstablishedSites().stream()
+            .noneMatch(site -> site.hasApplied(runtime.getSite(), baseSequence))
+        && logMerger.mergeMutations(baseSequence, getLastOwnSequence());
+  }
+
+  private long getLastOwnSequence() {
+    return replica.state().getProgress().required().get(runtime.getSite());
   }
 
   /** B9: after the seal, a standby that leads next cannot fetch an import by reference again. */

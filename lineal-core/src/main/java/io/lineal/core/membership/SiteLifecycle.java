@@ -8,10 +8,12 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
+import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.PartitionLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +36,10 @@ public final class SiteLifecycle {
 
   public SiteLifecycle(
       ReplicaView replica,
+      PartitionLog.Writer log,
       CommitLog commitLog,
       Lease lease,
+      Standbys standbys,
       MembershipController membership,
       Replication replication,
       MoveSubmitter moveSubmitter) {
@@ -44,7 +48,13 @@ public final class SiteLifecycle {
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
-    this.exchange = new MembershipExchange(replica, membership, replication.getSites());
+    this.exchange =
+        new MembershipExchange(
+            replica,
+            commitLog,
+            membership,
+            replication.getSites(),
+            new LogMerger(replica, commitLog, standbys, log));
     this.insertMover = new InsertMover(replica, commitLog, membership, replication);
     this.prefixEditor = new PrefixEditor(replica, membership, replication);
     this.drainer = new Drainer(replica, commitLog, lease, membership, replication, moveSubmitter);
@@ -65,6 +75,7 @@ public final class SiteLifecycle {
     switch (command) {
       case SiteCommand.Remove _ -> removal.handleCommand();
       case SiteCommand.Takeover(SiteSet lostSites) -> takeover.handleCommand(lostSites);
+      case SiteCommand.CheckTakeover(SiteSet lostSites) -> takeover.checkCommand(lostSites);
       case SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite) when mayChangeInsertTable() ->
           prefixEditor.requestHomeSite(prefix, homeSite);
       default -> exchange.handleCommand(command);

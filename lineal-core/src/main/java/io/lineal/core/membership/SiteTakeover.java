@@ -54,6 +54,10 @@ final class SiteTakeover {
     proposer.proposeFence(lostSites);
   }
 
+  void checkCommand(SiteSet lostSites) {
+    var _ = proposer.checkFence(lostSites);
+  }
+
   void tick() {
     proposer.tick();
     Membership pending = membership.getPending();

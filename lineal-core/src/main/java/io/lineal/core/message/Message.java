@@ -105,14 +105,21 @@ public sealed interface Message {
   record CallProbeReply(int site, long senderEpoch, long requestCount) implements Message {}
 
   /**
-   * F10: asks any replica of another site for its membership.
+   * F10: asks any replica for its membership.
    *
    * @param pauseCount the sender's long pauses so far. The reply repeats it, which shows its age
    */
   record MembershipRequest(long pauseCount) implements Message {}
 
-  /** The reply to a {@link MembershipRequest}, which goes to the process that asked. */
-  record MembershipReply(long pauseCount, Membership membership) implements Message {}
+  /**
+   * The reply to a {@link MembershipRequest}, which goes to the process that asked.
+   *
+   * @param confirmed true if the sender has run since it learned that {@code site} was not replaced
+   * @param cursor F12: the sender's
+   */
+  record MembershipReply(
+      long pauseCount, int site, boolean confirmed, SequenceVector cursor, Membership membership)
+      implements Message {}
 
   /**
    * The sender is opening the log or replaying it from {@code position}, so the site's other
@@ -175,7 +182,8 @@ public sealed interface Message {
    *
    * @param heardSites K1: the sites that the sender has heard from too recently to fence them
    * @param retriesExpired K3: true if no write from before the latest fence can still be repeated
-   * @param standbysLive B11: true if every other replica of the sender's site has caught up with it
+   * @param standbysLive B11: true if every other replica of the sender's site has caught up with
+   *     it, and none has more imports
    * @param required see {@link Progress#required}
    * @param copied see {@link Progress#copied}
    * @param lastCommitMillis for each origin, when it committed a mutation that the sender's cursor

@@ -99,8 +99,11 @@ public final class MessageCodec {
       }
       case Message.MembershipRequest request ->
           output.putByte(MEMBERSHIP_REQUEST).putLong(request.pauseCount());
-      case Message.MembershipReply reply ->
-          reply.membership().write(output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()));
+      case Message.MembershipReply reply -> {
+        output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()).putByte(reply.site());
+        reply.cursor().write(output.putBoolean(reply.confirmed()));
+        reply.membership().write(output);
+      }
       case Message.Ping ping -> output.putByte(PING).putLong(ping.token());
       case Message.CallProbe probe ->
           output.putByte(CALL_PROBE).putLong(probe.senderEpoch()).putLong(probe.requestCount());
@@ -185,7 +188,13 @@ public final class MessageCodec {
       case STANDBY_STATUS -> readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
       case MEMBERSHIP_REQUEST -> new Message.MembershipRequest(input.getLong());
-      case MEMBERSHIP_REPLY -> new Message.MembershipReply(input.getLong(), Membership.read(input));
+      case MEMBERSHIP_REPLY ->
+          new Message.MembershipReply(
+              input.getLong(),
+              input.get(),
+              readBoolean(input),
+              SequenceVector.read(input),
+              Membership.read(input));
       case PING -> new Message.Ping(input.getLong());
       case PONG ->
           new Message.Pong(

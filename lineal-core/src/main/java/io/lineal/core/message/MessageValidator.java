@@ -64,7 +64,11 @@ public record MessageValidator(int ownSite, SlotRange slots) {
             0,
             ExpiryChange.MAX_EXPIRY_MILLIS);
       }
-      case Message.MembershipReply reply -> checkMembership(reply.membership());
+      case Message.MembershipReply reply -> {
+        checkSite(reply.site());
+        checkVectors(reply.cursor());
+        checkMembership(reply.membership());
+      }
       case Message.SiteStatus status -> {
         checkRemoteSite(status.site());
         checkVectors(status.cursor(), status.predecessors(), status.appended());

@@ -2,6 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
@@ -9,13 +10,20 @@ import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * F10: keeps a replica from answering once another site knows of a later incarnation of its site.
  * Other sites send their statuses to the new nodes' addresses, so a replica that hears none asks.
+ *
+ * <p>F11: the site may have been replaced while the replica did not run. After a start or a long
+ * pause, the replica therefore serves only {@code ANY} reads until it is confirmed.
  */
 public final class IncarnationGuard {
-  /** Bounds what a restart costs a site that reaches no other. It covers a cold TLS connection. */
+  /** Bounds the wait of {@code ANY} reads. It covers a cold TLS connection. */
   private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -30,6 +38,14 @@ public final class IncarnationGuard {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final RunClock clock;
+  private final BooleanSupplier hasCurrentMembership;
+
+  /** The last answer of each site since this replica's start or last long pause. */
+  private final Map<Integer, Answer> answersBySite = new TreeMap<>();
+
+  private record Answer(Membership membership, SequenceVector cursor) {}
+
+  private boolean confirmed;
   private int reportedIncarnation;
   private int removedIncarnation = -1;
   private boolean awaitingAnswer;
@@ -38,7 +54,10 @@ public final class IncarnationGuard {
   private long nextQueryNanos;
   private long pauseDeadlineNanos;
 
-  public IncarnationGuard(ReplicaView replica, RunClock clock) {
+  /** {@code hasCurrentMembership} is false while the replica may lack entries of its log. */
+  public IncarnationGuard(
+      ReplicaView replica, RunClock clock, BooleanSupplier hasCurrentMembership) {
+    this.hasCurrentMembership = hasCurrentMembership;
     this.replica = replica;
     this.runtime = replica.runtime();
     this.clock = clock;
@@ -54,6 +73,31 @@ public final class IncarnationGuard {
         && !isReplaced();
   }
 
+  /** F11: returns false while the replica may serve no more than {@code ANY} reads. */
+  public boolean isConfirmed() {
+    return confirmed || isConfirmedByAnswers();
+  }
+
+  /** F11: returns the sites whose answer would count toward the confirmation. */
+  public List<Integer> listAwaitedSites() {
+    return getVoters().filter(site -> !hasAnswered(site)).toList();
+  }
+
+  /** F11: takes the word of the operator, or of a confirmed replica of this site. */
+  public void confirmIncarnation() {
+    confirmed = true;
+    awaitingAnswer = false;
+  }
+
+  public Message.MembershipReply createReply(Message.MembershipRequest request) {
+    return new Message.MembershipReply(
+        request.pauseCount(),
+        runtime.getSite(),
+        confirmed && !runtime.isExpired(pauseDeadlineNanos) && !isReplaced(),
+        replica.state().getProgress().cursor(),
+        replica.state().getMembership());
+  }
+
   /** Returns the highest incarnation of this replica's site that another site has committed. */
   public int getReportedIncarnation() {
     return reportedIncarnation;
@@ -67,7 +111,9 @@ public final class IncarnationGuard {
     if (isReplaced()) {
       return "another site knows of a later rebuild or takeover of this site";
     }
-    return awaitingAnswer ? "asking the other sites whether this site was rebuilt" : "";
+    return awaitingAnswer && isConfirmed()
+        ? "asking the other sites whether this site was rebuilt"
+        : "";
   }
 
   public void tick() {
@@ -81,9 +127,16 @@ public final class IncarnationGuard {
     if (clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS) {
       awaitingAnswer = false;
     }
+    // An outdated membership may lack voters, so a confirmation by its answers must not last.
+    confirmed |=
+        hasCurrentMembership.getAsBoolean()
+            && replica.state().isServing()
+            && isConfirmedByAnswers();
     if (clock.getNanosSince(nextQueryNanos) >= 0 && !isReplaced()) {
       nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
-      for (int site : getPossibleSites().toList()) {
+      SiteSet sites =
+          isConfirmed() ? getPossibleSites() : getPossibleSites().with(runtime.getSite());
+      for (int site : sites.toList()) {
         runtime.broadcast(site, new Message.MembershipRequest(pauseCount));
       }
     }
@@ -94,14 +147,24 @@ public final class IncarnationGuard {
    * for an answer, because the status may have waited in a socket since before a rebuild.
    */
   public void handleStatus(Message.SiteStatus status) {
-    handleMembership(status.membership(), /* isCurrent= */ pauseCount == 0 || !awaitingAnswer);
+    handleMembership(
+        status.site(),
+        status.membership(),
+        status.cursor(),
+        /* isCurrent= */ pauseCount == 0 || confirmed);
   }
 
   public void handleReply(Message.MembershipReply reply) {
-    handleMembership(reply.membership(), /* isCurrent= */ reply.pauseCount() == pauseCount);
+    boolean isCurrent = reply.pauseCount() == pauseCount;
+    if (reply.site() != runtime.getSite()) {
+      handleMembership(reply.site(), reply.membership(), reply.cursor(), isCurrent);
+    } else if (isCurrent && reply.confirmed()) {
+      confirmIncarnation();
+    }
   }
 
-  private void handleMembership(Membership remote, boolean isCurrent) {
+  private void handleMembership(
+      int site, Membership remote, SequenceVector cursor, boolean isCurrent) {
     if (!replica.state().getMembership().isSameCluster(remote)) {
       return;
     }
@@ -111,12 +174,71 @@ public final class IncarnationGuard {
       removedIncarnation = Math.max(removedIncarnation, view.incarnation());
     }
     if (isCurrent) {
-      awaitingAnswer = false;
-      nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
+      answersBySite.put(site, new Answer(remote, cursor));
+      awaitingAnswer &= !hasQuorum();
+      if (isConfirmed()) {
+        nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
+      }
     }
   }
 
+  /**
+   * Any one site may have the mutations that show a rollback (F12), so a quorum suffices only once
+   * the others have had time to answer.
+   */
+  private boolean isConfirmedByAnswers() {
+    return hasQuorum()
+        && (listAwaitedSites().isEmpty()
+            || clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS)
+        && answersBySite.values().stream().noneMatch(this::isAheadOfReplica);
+  }
+
+  private boolean isAheadOfReplica(Answer answer) {
+    int site = runtime.getSite();
+    return replica
+        .state()
+        .getMembership()
+        .getMember(site)
+        .isRolledBack(
+            replica.state().getProgress().required().get(site),
+            answer.membership().getMember(site),
+            answer.cursor().get(site));
+  }
+
+  /**
+   * Returns true if a site that would know of a replacement has answered. Every other site logs a
+   * rebuild. A takeover may include further sites, but its survivors are a majority (K1), so half
+   * of the sites, this one included, have one of them.
+   */
+  private boolean hasQuorum() {
+    SiteSet voters = getVoters();
+    int answerCount = voters.filter(this::hasAnswered).size();
+    return voters.isEmpty() || (answerCount > 0 && 2 * (answerCount + 1) >= voters.size() + 1);
+  }
+
+  /** Returns the other sites that may have served. */
+  private SiteSet getVoters() {
+    Membership membership = replica.state().getMembership();
+    return membership
+        .getActiveSites(SiteSet.EMPTY)
+        .without(runtime.getSite())
+        .filter(site -> membership.getMember(site).phase() != Member.Phase.JOINING);
+  }
+
+  /** The empty or replaced nodes of {@code site} do not know what its current log has. */
+  private boolean hasAnswered(int site) {
+    Answer answer = answersBySite.get(site);
+    if (answer == null) {
+      return false;
+    }
+    Member responder = answer.membership().getMember(site);
+    Member known = replica.state().getMembership().getMember(site);
+    return responder.isSameIncarnation(known) || responder.incarnation() > known.incarnation();
+  }
+
   private void startWait() {
+    confirmed = false;
+    answersBySite.clear();
     awaitingAnswer = !getPossibleSites().isEmpty();
     waitStartNanos = clock.getNanos();
     nextQueryNanos = waitStartNanos;

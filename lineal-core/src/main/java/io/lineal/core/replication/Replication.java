@@ -162,7 +162,7 @@ public final class Replication {
     return new RecoveryStatus(
         getHeardSites(),
         replica.state().getFenceTimer().haveRetriesExpired(),
-        standbys.getFeeds().stream().allMatch(StandbyFeed::isFollowing),
+        standbys.isLeaderBestSource(),
         progress.required(),
         progress.copied(),
         lastCommitMillis);
@@ -178,6 +178,22 @@ public final class Replication {
                     SiteSet.select(
                             origin -> feed.getCheckpointedSequence(origin) < sequences.get(origin))
                         .isEmpty());
+  }
+
+  /**
+   * F8: returns false from a rebuild of this site until another site has checkpointed its result.
+   * Only this site's replicas have the records to which a delta would apply meanwhile.
+   */
+  public boolean isOwnBaseCheckpointed() {
+    int origin = runtime.getSite();
+    long baseSequence = replica.state().getMembership().getMember(origin).getBaseSequence();
+    return baseSequence == 0
+        || getSites().isEmpty()
+        || getSites().stream()
+            .anyMatch(
+                site ->
+                    site.confirmsWrites()
+                        && site.getStatus().checkpointed().covers(origin, baseSequence));
   }
 
   public MembershipView getMembership() {

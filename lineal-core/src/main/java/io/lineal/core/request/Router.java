@@ -236,8 +236,8 @@ public final class Router {
   /**
    * Returns a handle for the outline of an uncached record, which saves a disk read, or {@code
    * NOT_CACHED} if {@code call} needs the field values. A write needs them to compute its own, to
-   * log the whole record (for a move, an expiry time or several sites), or, if it was forwarded, to
-   * send a copy to a lagging site.
+   * log the whole record (for a move, an expiry time, several sites or a recent rebuild), or, if it
+   * was forwarded, to send a copy to a lagging site.
    */
   private long findOutline(Call call) {
     if (!(call.request instanceof WriteRequest write)
@@ -248,7 +248,8 @@ public final class Router {
         || write.condition() == WriteRequest.IF_NEW_OR_IMPORTED // An outline lacks the mark.
         || !write.expiry().isDefault()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
-        || write.siteCount() > 1) {
+        || write.siteCount() > 1
+        || !replication.isOwnBaseCheckpointed()) {
       return RecordReader.NOT_CACHED;
     }
     boolean isUpdate = write.operation() == Operation.UPDATE;

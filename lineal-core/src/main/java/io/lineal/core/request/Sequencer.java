@@ -397,7 +397,7 @@ final class Sequencer {
             multiSite);
     // A move or a multi-site write has the whole record, because a site that logs it in full must
     // be able to apply it without the earlier mutations (B3, T5). So has a write with an expiry
-    // time, which a delta cannot carry (E1).
+    // time, which a delta cannot carry (E1), and one that a rebuild may have to merge (F8).
     boolean isDelta =
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
@@ -406,7 +406,8 @@ final class Sequencer {
             && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
             && !RecordFormat.hasExpiry(previous, 0)
             && !RecordFormat.hasExpiry(record, 0)
-            && !multiSite;
+            && !multiSite
+            && replication.isOwnBaseCheckpointed();
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)
         : Change.createImage(write.key(), record, metadata, carried);

@@ -65,7 +65,15 @@ public final class Leader implements Role, Appender.Listener {
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
     this.siteLifecycle =
-        new SiteLifecycle(partition, appender, lease, membership, replication, router::submitMove);
+        new SiteLifecycle(
+            partition,
+            writer,
+            appender,
+            lease,
+            standbys,
+            membership,
+            replication,
+            router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);

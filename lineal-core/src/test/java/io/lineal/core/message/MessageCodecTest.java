@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(1167515014L);
+        .isEqualTo(849884625L);
   }
 
   private List<Message> createMessages() {
@@ -167,7 +167,7 @@ class MessageCodecTest {
             drawBytes(),
             drawBytes()),
         new Message.MembershipRequest(drawLong()),
-        new Message.MembershipReply(drawLong(), drawMembership()),
+        new Message.MembershipReply(drawLong(), 3, true, drawVector(), drawMembership()),
         new Message.CopyRequest(
             drawLong(),
             drawLong(),

@@ -23,6 +23,15 @@ public sealed interface ReplicaCommand extends AdminCommand {
     }
   }
 
+  record ConfirmSite() implements ReplicaCommand {
+    static final String NAME = "confirm-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
   record RebuildSite() implements ReplicaCommand {
     static final String NAME = "rebuild-site";
 
@@ -48,6 +57,16 @@ public sealed interface ReplicaCommand extends AdminCommand {
     @Override
     public List<String> toWords() {
       return CommandWords.format(NAME, siteId);
+    }
+  }
+
+  /** Makes the node status show why {@link TakeOverSites} would be refused. */
+  record CheckTakeover(List<String> siteNames) implements ReplicaCommand {
+    static final String NAME = "check-takeover";
+
+    @Override
+    public List<String> toWords() {
+      return Stream.concat(Stream.of(NAME), siteNames.stream()).toList();
     }
   }
 

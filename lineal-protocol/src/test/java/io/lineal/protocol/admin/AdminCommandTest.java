@@ -24,6 +24,8 @@ class AdminCommandTest {
           "unregister-site 3",
           "drain-site",
           "undrain-site",
+          "confirm-site",
+          "check-takeover west east",
           "rebuild-site",
           "remove-site",
           "add-site 3",

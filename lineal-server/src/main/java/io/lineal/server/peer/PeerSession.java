@@ -2,18 +2,28 @@ package io.lineal.server.peer;
 
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** N5: admits the frames of one connection only while its peer is the expected node. */
 final class PeerSession {
   /** The expected site of an inbound connection, whose peer names its site in its greeting. */
   static final int ANY_SITE = -1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeerSession.class);
+
+  /** Longer than this node needs to dial a site whose configured addresses are right. */
+  private static final long WARNING_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final long startNanos = System.nanoTime();
   private final PeerNetwork network;
   private final int expectedSite;
   private final int node;
   private @Nullable Greeting received;
+  private boolean hasWarned;
 
   PeerSession(PeerNetwork network, int expectedSite, int node) {
     this.network = network;
@@ -42,6 +52,12 @@ final class PeerSession {
     }
     if (network.isTrusted(received)) {
       network.getReceiver().handleMessage(sender, frame, returnPath);
+    } else if (!hasWarned && System.nanoTime() - startNanos > WARNING_DELAY_NANOS) {
+      hasWarned = true;
+      LOG.warn(
+          "Ignoring a node that claims to be of site {}: it does not answer at that site's configured addresses."
+              + " It is of another cluster, or this node must restart with a current configuration file",
+          received.siteName());
     }
     return null;
   }

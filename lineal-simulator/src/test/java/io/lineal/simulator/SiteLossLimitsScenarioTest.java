@@ -1,0 +1,76 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.Status;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Acknowledged writes that the loss of site 0 still takes with it. Imports are by reference. */
+class SiteLossLimitsScenarioTest extends ScriptedScenario {
+  SiteLossLimitsScenarioTest() {
+    super(/* importsByValue= */ false, /* retentionBytes= */ 1 << 20);
+  }
+
+  @BeforeEach
+  void insertRecordThatAllSitesKeep() {
+    insertKeyThrough(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 85: a site that keeps running behind a cut cannot learn of its takeover",
+      withExceptions = AssertionError.class)
+  void cutOffSiteAcknowledgesNoWriteAfterItsTakeover() {
+    var _ = cluster.network.isolateSite(0);
+    var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.ofFirst(1));
+    environment.loop.runFor(30 * SECOND);
+    awaitVersion(update(1, KEY, "password"));
+
+    Client.Call write = update(0, KEY, "privacy");
+    waitUntil(write::isDone);
+
+    Reply reply = write.getFinalReply();
+    assertThat(reply == null ? Status.NOT_LEADER : reply.status()).isNotEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 85: a one-site write is acknowledged before another site has it",
+      withExceptions = AssertionError.class)
+  void destroyedSiteLosesNoAcknowledgedWrite() {
+    Runnable heal = cluster.network.isolateSite(0);
+    awaitVersion(update(0, KEY, "password"));
+    destroySiteZero();
+    environment.loop.runFor(SECOND);
+    heal.run();
+
+    assertPasswordSurvivesRebuild();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 88: an import by reference is in no log, and not yet in a checkpoint",
+      withExceptions = AssertionError.class)
+  void writeThatOtherSitesHaveAppliedSurvivesTheirCrash() {
+    awaitVersion(update(0, KEY, "password"));
+    liveness.checkConvergence();
+    destroySiteZero();
+    for (int site : List.of(1, 2)) {
+      cluster.getNodes(site).forEach(Node::crash);
+      cluster.getNodes(site).forEach(Node::start);
+    }
+
+    assertPasswordSurvivesRebuild();
+  }
+
+  private void assertPasswordSurvivesRebuild() {
+    rebuildSiteZero();
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsKey("password");
+  }
+}
