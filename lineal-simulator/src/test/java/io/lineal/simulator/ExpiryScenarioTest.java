@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.core.format.LogEntry;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
@@ -301,6 +302,7 @@ class ExpiryScenarioTest extends ScriptedScenario {
     var _ = cluster.network.isolateSite(0);
     node.setExpiryClockError(errorMillis);
     node.start();
+    node.run(replica -> replica.handleCommand(new SiteCommand.Confirm())); // F11
     waitUntil(node::isLeader);
     runSeconds(4);
     return node;
