@@ -112,6 +112,8 @@ class PrefixCommandTest {
     }
     cluster.startNode(secured.getNode().name());
     cluster.waitUntilNodeListens(secured.getNode().name(), SecuredCluster.TIMEOUT);
+    secured.runCommand("site", "confirm", "--site", "us-west").assertFailure(2, "--yes");
+    secured.runCommand("site", "confirm", "--site", "us-west", "--yes").assertSuccess();
     assertThat(listPrefixes()).hasSize(2);
     String token = secured.readAdminToken();
     LinealClient west = clients.getFirst();
