@@ -1,0 +1,14 @@
+# 91. Unexplained stalls under load
+
+State: open
+
+Benchmark runs showed these cases. **None has a test, none was run again, and no fix was attempted.** All were seen on real processes under heavy load, and no small reproduction is known.
+
+| Case | Source |
+| --- | --- |
+| With data beyond memory, a restarted node did not rejoin, and a rebuild did not end; once each | [Restart and rebuild](../restart-and-rebuild.md) |
+| One rebuild sent each record twice. `CopySource.PageScan.scanRecords` is suspected: it scans a page again when a sweep finds an unscanned change | The same; the suspicion is from reading |
+| Collapses with no fault, and imports that stopped | [The store](../log-structured-store.md) |
+| 538 failovers in one run at a dense site | [Scale-out](../scale-out.md) |
+
+It is unknown whether the fixes of other bugs removed any of them.

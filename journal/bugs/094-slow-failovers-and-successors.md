@@ -1,0 +1,19 @@
+# 94. Slow successors and slow failovers
+
+State: open
+
+The simulator and fault checks found these cases. One now has a test. No fix was attempted.
+
+| Case | State |
+| --- | --- |
+| A slow successor leads for 10 minutes ([health](../health.md)) | Open. `SlowSuccessorScenarioTest.successorWithEquallySlowDiskYieldsToTheRecoveredPredecessor` is expected to fail |
+| A resumed queue node is ready before it notices its lost quorum ([placement](../placement.md)) | No test, and not run again |
+| Writes after a takeover get `OVERLOADED` | No test, and not run again |
+| HTTP calls took 5 to 11 s (`prefix-inserts`, seed 21009) | Unexplained. No test, and not run again |
+| A failover can take 2.2 s | No test, and not run again |
+
+## The slow successor
+
+A leader hands over because its disk is slow. That disk recovers, and the successor's becomes equally slow. After 60 s the successor still leads and reports "its disk reads too slowly", while its standby is healthy.
+
+By H2, the second slow leader in a row takes the load for the cause. A fix must tell this case from an overload that follows the leader, where `HealthScenarioTest.overloadThatFollowsTheLeaderMovesItOnce` allows only one handover.
