@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class RedisIdentityTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -52,17 +54,7 @@ final class RedisIdentityTest {
     String token = Tokens.generateToken();
     try (SecurityAdmin admin = new SecurityAdmin(config);
         Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
-      admin.createMissingFiles(Duration.ofDays(1));
-      admin.addIdentity(
-          new Identity(
-              "service",
-              Set.of(Right.READ, Right.WRITE),
-              List.of(),
-              List.of(),
-              /* readsLatest= */ false,
-              ConsistencyRules.INHERITED,
-              Tokens.computeHash(token),
-              null));
+      addServiceIdentity(admin, token);
       int port = bindRedisPort(listener, config);
       try (TestSocket service = new TestSocket(port);
           TestSocket probe = new TestSocket(port)) {
@@ -80,6 +72,45 @@ final class RedisIdentityTest {
         assertThat(service.readReplies(2)).allMatch(reply -> reply.startsWith("-NOAUTH"));
       }
     }
+  }
+
+  /** The refusal can also arrive as a reset of the connection. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 97: connections without a credential count towards the port's limit",
+      withExceptions = {AssertionError.class, SocketException.class})
+  void connectionWithoutACredentialDoesNotExcludeAnIdentity(@TempDir Path directory)
+      throws IOException {
+    ClusterConfig config = createSecuredConfig(directory);
+    String token = Tokens.generateToken();
+    ConnectionLimits limits =
+        new ConnectionLimits(/* maxConnections= */ 1, /* sharedBytes= */ 1 << 20, TIMEOUT, TIMEOUT);
+    try (SecurityAdmin admin = new SecurityAdmin(config);
+        Listener listener = new Listener(limits, null)) {
+      addServiceIdentity(admin, token);
+      int port = bindRedisPort(listener, config);
+      try (TestSocket anonymous = new TestSocket(port)) {
+        assertThat(anonymous.call("PING")).startsWith("-NOAUTH");
+
+        try (TestSocket service = new TestSocket(port)) {
+          assertThat(service.call("AUTH " + token)).isEqualTo("+OK");
+        }
+      }
+    }
+  }
+
+  private static void addServiceIdentity(SecurityAdmin admin, String token) throws IOException {
+    admin.createMissingFiles(Duration.ofDays(1));
+    admin.addIdentity(
+        new Identity(
+            "service",
+            Set.of(Right.READ, Right.WRITE),
+            List.of(),
+            List.of(),
+            /* readsLatest= */ false,
+            ConsistencyRules.INHERITED,
+            Tokens.computeHash(token),
+            null));
   }
 
   private ClusterConfig createSecuredConfig(Path directory) {

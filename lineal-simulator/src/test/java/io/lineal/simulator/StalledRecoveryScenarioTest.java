@@ -1,0 +1,83 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.SiteCondition.State;
+import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Operation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Site 0 is lost while no other site is complete. Imports are by reference. */
+class StalledRecoveryScenarioTest extends ScriptedScenario {
+  private static final long RECOVERY_TIMEOUT = 120 * SECOND;
+
+  StalledRecoveryScenarioTest() {
+    super(
+        new Configuration(
+                List.of(2, 2, 2),
+                /* importsByValue= */ false,
+                /* suspicionTimeout= */ Duration.ofMillis(250),
+                /* leaseDuration= */ Duration.ofMillis(150),
+                /* historyBytes= */ 4000,
+                /* memoryBytes= */ 1L << 30,
+                /* retentionBytes= */ 1 << 26,
+                /* maxLogBytes= */ 1 << 30,
+                FaultRates.NONE)
+            .withTombstoneRetention(Configuration.SHORT_TOMBSTONE_RETENTION));
+    liveness.checkSitesServing();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 90: the lost site and two added sites wait for each other",
+      withExceptions = AssertionError.class)
+  void rebuildEndsIfTheOnlyOlderSiteIsLostWhileTwoAreAdded() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    int informedSite = cluster.siteChanger.addSite(1);
+    int uninformedSite = cluster.siteChanger.addSite(1);
+    Runnable heal =
+        cluster.network.cutLinks(
+            (_, target) -> target.site == uninformedSite, /* buffersMessages= */ false);
+    environment.loop.runFor(TIMEOUT);
+
+    destroySiteZero();
+    // The first site that the uninformed one hears from is the empty site 0.
+    Runnable healInformedSite = cluster.network.isolateSite(informedSite);
+    heal.run();
+    environment.loop.runFor(TIMEOUT);
+    healInformedSite.run();
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state())
+        .isEqualTo(State.SERVING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 90: the merge of a takeover does not salvage",
+      withExceptions = AssertionError.class)
+  void takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge() {
+    awaitVersion(write(1, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
+    insertKeyThrough(1);
+    // Each log is kept for its dead standby, so that empty disks can replay it.
+    List.of(1, 2).forEach(site -> cluster.getNodes(site).getLast().crash());
+    awaitVersion(write(0, KEY, Operation.DELETE, Bytes.EMPTY, /* masterSite= */ 0));
+    environment.loop.runFor(600 * SECOND);
+
+    var _ = cluster.network.isolateSite(0);
+    List.of(1, 2).forEach(site -> restartWithEmptyDisks(cluster.getNodes(site)));
+    var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.EMPTY.with(0));
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.timelines.takeoverChecker.isTakenOver(0)).as("taken over").isTrue();
+  }
+}
