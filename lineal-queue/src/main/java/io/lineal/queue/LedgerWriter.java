@@ -30,6 +30,7 @@ final class LedgerWriter implements PartitionLog.Writer {
   /** Confined to the loop of the client, which need not be the owner thread. */
   private @Nullable QuorumWriter quorumWriter;
 
+  private PartitionLog.@Nullable Listener listener;
   private long committedPosition;
   private boolean failed;
   private boolean closed;
@@ -72,6 +73,7 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public void setListener(PartitionLog.Listener listener) {
+    this.listener = listener;
     long ledgerId = ledgers.getLastLedgerId(chain);
     List<String> ensemble = chain.ensemble().bookieIds();
     QuorumWriter.Listener relay =
@@ -104,8 +106,30 @@ final class LedgerWriter implements PartitionLog.Writer {
     ledgers.getClient().dispatch(_ -> Objects.requireNonNull(quorumWriter).append(body));
   }
 
+  @Override
+  public void confirmEpoch(Runnable onConfirmed) {
+    List<String> ensemble = chain.ensemble().bookieIds();
+    var _ =
+        ledgers
+            .getClient()
+            .submit(
+                client -> client.repeatLastEntry(Objects.requireNonNull(quorumWriter), ensemble))
+            .whenComplete(
+                (_, failure) -> owner.execute(() -> reportConfirmation(onConfirmed, failure)));
+  }
+
+  private void reportConfirmation(Runnable onConfirmed, @Nullable Throwable failure) {
+    if (failure != null) {
+      reportFailure(
+          Objects.requireNonNull(listener),
+          new IOException("cannot confirm the epoch: " + failure.getMessage(), failure));
+    } else if (!failed && !closed) {
+      onConfirmed.run();
+    }
+  }
+
   private void reportCommit(PartitionLog.Listener listener, long entryId, long recoveryEntryId) {
-    if (!closed) {
+    if (!failed && !closed) {
       committedPosition = recoveredPosition + 1 + entryId;
       maxTrimPosition = recoveredPosition + 1 + recoveryEntryId;
       listener.onCommitted(committedPosition);
@@ -113,7 +137,7 @@ final class LedgerWriter implements PartitionLog.Writer {
   }
 
   private void reportFailure(PartitionLog.Listener listener, IOException cause) {
-    if (!closed) {
+    if (!failed && !closed) {
       failed = true;
       listener.onFailed(cause);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,22 @@ public abstract class PartitionLogContract {
     assertThat(previous.awaitOutcome()).isFalse();
     next.commit("b");
     assertThat(openLog(0).readTexts()).containsExactly("a", "b");
+  }
+
+  @Test
+  void confirmsAnEpochWithoutAnEntryUntilItIsFenced() {
+    BlockingWriter writer = openLog(0);
+    writer.commit("a");
+    List<String> confirmations = new ArrayList<>();
+    writer.getWriter().confirmEpoch(() -> confirmations.add("before the fence"));
+    getDriver().runUntil(() -> !confirmations.isEmpty());
+    BlockingWriter next = openLog(1);
+
+    writer.getWriter().confirmEpoch(() -> confirmations.add("after the fence"));
+    getDriver().runUntil(() -> writer.getFailure() != null || confirmations.size() > 1);
+
+    assertThat(confirmations).containsExactly("before the fence");
+    assertThat(next.readTexts()).containsExactly("a");
   }
 
   @Test

@@ -88,6 +88,11 @@ final class ScratchLog implements PartitionLog {
     }
 
     @Override
+    public void confirmEpoch(Runnable onConfirmed) {
+      ownerThread.execute(onConfirmed);
+    }
+
+    @Override
     public void read(
         long fromPosition,
         long toPosition,

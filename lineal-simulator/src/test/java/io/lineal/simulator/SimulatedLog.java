@@ -280,23 +280,45 @@ final class SimulatedLog {
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);
     }
 
+    @Override
+    public void confirmEpoch(Runnable onConfirmed) {
+      Violation.require(
+          reportedPosition > recoveredPosition && !closed,
+          CONTRACT,
+          "confirmEpoch without a committed entry of an open writer");
+      environment.loop.schedule(drawLatency(), () -> completeConfirmation(onConfirmed));
+    }
+
+    private void completeConfirmation(Runnable onConfirmed) {
+      if (canComplete(() -> completeConfirmation(onConfirmed))) {
+        sendEvent(_ -> onConfirmed.run());
+      }
+    }
+
     private void completeAppend() {
+      if (canComplete(this::completeAppend)) {
+        commitEntry(uncommitted.remove());
+        reportCommit(entries.size());
+      }
+    }
+
+    /** Returns false if the writer fails, or {@code retry} has been scheduled. */
+    private boolean canComplete(Runnable retry) {
       if (failed) {
-        return;
+        return false;
       }
       if (isSilent(process, 0) && !isSilent(process, OPERATION_TIMEOUT)) {
-        environment.loop.schedule(RETRANSMISSION_DELAY, this::completeAppend);
-        return;
+        environment.loop.schedule(RETRANSMISSION_DELAY, retry);
+        return false;
       }
       if (currentWriter != this || drawFailure(process)) {
         // The entries stay in `uncommitted`, where the next open decides their outcome.
         failed = true;
         environment.count(currentWriter == this ? Coverage.FAILED_APPEND : Coverage.FENCED_APPEND);
         sendEvent(target -> target.onFailed(new IOException("the writer is fenced or timed out")));
-        return;
+        return false;
       }
-      commitEntry(uncommitted.remove());
-      reportCommit(entries.size());
+      return true;
     }
 
     private void reportCommit(long position) {

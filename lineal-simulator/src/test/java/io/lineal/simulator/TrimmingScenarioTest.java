@@ -3,9 +3,12 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +22,47 @@ class TrimmingScenarioTest extends ScriptedScenario {
         /* retentionBytes= */ 8000,
         /* maxLogBytes= */ 64_000,
         FaultRates.NONE);
+  }
+
+  @Test
+  void readsDoNotOutgrowTheLogWhileAStandbyIsDown() {
+    liveness.checkConvergence();
+    cluster.getNodes(0).getLast().crash();
+    awaitVersion(update(0, KEY, "name"));
+    long position = cluster.getLog(0).getLastPosition();
+
+    readAndCheckLogSize();
+
+    assertThat(cluster.getLog(0).getTrimPosition()).isGreaterThan(position);
+  }
+
+  /** No entry after an unsent write can be trimmed. */
+  @Test
+  void readsDoNotOutgrowTheLogOfASiteThatIsCutOff() {
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    var _ = cluster.network.isolateSite(0);
+    awaitVersion(update(0, KEY, "name"));
+
+    readAndCheckLogSize();
+
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(3);
+  }
+
+  private void readAndCheckLogSize() {
+    List<Reply> replies = new ArrayList<>();
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      ReadLevel level = index % 1000 < 500 ? ReadLevel.LATEST : ReadLevel.MONOTONIC;
+      ReadRequest read = new ReadRequest(0, KEY, environment.loop.getNanos() + TIMEOUT, level, 0);
+      cluster.replyChecker.submitRead(cluster.selectLeader(0), read, replies::add);
+      environment.loop.runFor(20 * MILLISECOND);
+    }
+    waitUntil(() -> replies.size() == WRITE_COUNT);
+
+    assertThat(replies).map(Reply::status).containsOnly(Status.OK);
+    assertThat(
+            cluster.getLog(0).getRetainedEntries().stream().mapToInt(entry -> entry.length).sum())
+        .isLessThan(64_000);
   }
 
   @ParameterizedTest

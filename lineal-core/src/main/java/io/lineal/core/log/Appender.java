@@ -22,12 +22,16 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   // X7: catch-up work leaves a part of that share to live imports.
   private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
 
+  /** About what a queue node adds to an entry: its address, checksums and padding. */
+  private static final int QUEUE_HEADER_BYTES = 64;
+
   private final Partition partition;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
   private final Lease lease;
   private final Listener listener;
   private final BatchPolicy policy;
+  private final EpochConfirmer confirmer;
   private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
   private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
   private final SequenceVector appended;
@@ -41,7 +45,9 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private int itemCount;
   private int importBytes;
   private int writeBytes;
+  private int entryOverheadBytes = QUEUE_HEADER_BYTES;
   private long nextPosition;
+  private long lastChangePosition;
   private long loggedBytes;
   private long addedBytes;
   private long writeAllowanceBytes = Long.MAX_VALUE;
@@ -52,6 +58,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private long timerNanos;
   private boolean timerSet;
   private boolean awaited;
+  private boolean logFull;
   private boolean closed;
 
   /** The events of an appender. */
@@ -103,6 +110,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     this.policy = new BatchPolicy(runtime);
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
+    this.confirmer = new EpochConfirmer(runtime, writer, lease, () -> listener.onApplied(0));
+    this.lastChangePosition = writer.getRecoveredPosition();
     this.nextPosition = writer.getRecoveredPosition() + 1;
     this.loggedBytes = partition.state().getProgress().loggedBytes();
   }
@@ -120,6 +129,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   /** Commits {@code changed} with or after the changes that were added before. */
   public void setMembership(Membership changed) {
     membership = changed;
+    lastChangePosition = nextPosition;
     countItem(/* isAwaited= */ true);
   }
 
@@ -253,6 +263,26 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   @Override
+  public void addReadBarrier(Runnable onConfirmed) {
+    // One barrier follows the last change, so that the entry which a confirmation repeats is small.
+    if (logFull && partition.state().getPosition() > lastChangePosition) {
+      confirmer.addWaiter(onConfirmed);
+    } else {
+      addBarrier(onConfirmed);
+    }
+  }
+
+  @Override
+  public void setLogFull(boolean isFull) {
+    logFull = isFull;
+  }
+
+  @Override
+  public int getEntryOverheadBytes() {
+    return entryOverheadBytes;
+  }
+
+  @Override
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
@@ -263,6 +293,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   /** Stops appending. Entries known to be committed are still applied, with no callbacks. */
   public void close() {
     closed = true;
+    confirmer.close();
     writer.close();
   }
 
@@ -277,6 +308,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     if (BatchPolicy.isEntryFull(allChanges.size())) {
       sealEntry();
     }
+    lastChangePosition = nextPosition;
     change.write(allChanges);
     if (logged) {
       change.write(loggedChanges);
@@ -346,6 +378,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
                 loggedChanges);
     sealed.add(
         new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, writeBytes, callbacks));
+    entryOverheadBytes = QUEUE_HEADER_BYTES + entry.changesOffset();
     policy.recordSeal(itemCount);
     callbacks = new ArrayList<>();
     allChanges.clear();

@@ -42,6 +42,18 @@ public interface CommitLog {
   void addBarrier(Runnable onApplied);
 
   /**
+   * Runs {@code onConfirmed} once the earlier changes are applied, and the leadership is confirmed
+   * anew. That takes a barrier, unless the log is full: reads must not grow it without a bound.
+   */
+  void addReadBarrier(Runnable onConfirmed);
+
+  /** Tells whether the log's entries, with their headers, have reached its size limit. */
+  void setLogFull(boolean isFull);
+
+  /** Returns the bytes that the queue stores with each entry, besides its changes. */
+  int getEntryOverheadBytes();
+
+  /**
    * Appends the open entry if it has reached the size of a catch-up message. Such entries are kept
    * short, because the live writes in one wait until all of it is applied (X7).
    */

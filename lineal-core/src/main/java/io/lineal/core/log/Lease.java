@@ -64,6 +64,9 @@ public final class Lease {
 
   /** {@code appendSentNanos} is on the deadline clock, so that a pause ends the lease. */
   void extend(long appendSentNanos) {
+    if (appendSentNanos - lastAppendNanos < 0) {
+      return; // A confirmation has overtaken this append, or the reverse.
+    }
     lastAppendNanos = appendSentNanos;
     expiryNanos = appendSentNanos + durationNanos - DeadlineClock.RESOLUTION_NANOS;
   }

@@ -4,6 +4,7 @@ import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
@@ -31,10 +32,11 @@ final class LogTrimmer {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer log;
+  private final CommitLog commitLog;
   private final Runnable onReadFailure;
   private final Standbys standbys;
   private final List<RemoteSite> sites;
-  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, new FeedRetention(0, 0));
+  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0));
   private long trimmedBytes;
   private long previousSequence;
   private long searchNanos;
@@ -47,6 +49,8 @@ final class LogTrimmer {
    * @param requiredSequence this site's sequence in the highest checkpoint of another site
    * @param retainedSequence this site's sequence in the lowest checkpoint of another site
    * @param expiredBytes the {@link LogEntry#loggedBytes} below which entries exceed the retention
+   * @param expiredOffset the {@link #computeOffset} below which entries, with their headers, make
+   *     the log nearly full. A barrier is only a header
    */
   private record Bounds(
       long requiredPosition,
@@ -54,17 +58,20 @@ final class LogTrimmer {
       long requiredSequence,
       long retainedSequence,
       long expiredBytes,
+      long expiredOffset,
       FeedRetention feedRetention) {}
 
   LogTrimmer(
       ReplicaView replica,
       PartitionLog.Writer log,
+      CommitLog commitLog,
       Runnable onReadFailure,
       Standbys standbys,
       List<RemoteSite> sites) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.log = log;
+    this.commitLog = commitLog;
     this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
@@ -80,14 +87,29 @@ final class LogTrimmer {
 
   /** Returns true if little of the log is left before writes are refused. */
   boolean isNearlyFull() {
+    return getLogBytes() > getNearlyFullBytes();
+  }
+
+  private long getNearlyFullBytes() {
     ReplicaSettings settings = runtime.settings();
-    return getLogBytes() > (settings.getExtendedRetentionBytes() + settings.maxLogBytes()) / 2;
+    return (settings.getExtendedRetentionBytes() + settings.maxLogBytes()) / 2;
+  }
+
+  /** Returns the size of the entries up to {@code position}, with their headers. */
+  private long computeOffset(long position, long loggedBytes) {
+    return loggedBytes + position * commitLog.getEntryOverheadBytes();
+  }
+
+  /** Returns the size of the log, with the entries' headers. */
+  private long computeStoredBytes() {
+    return computeOffset(replica.state().getPosition() + 1 - log.getFirstPosition(), getLogBytes());
   }
 
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
     long ownSequence = replica.getCheckpoint().cursor().get(runtime.getSite());
-    return getLogBytes() > runtime.settings().getExtendedRetentionBytes()
+    return (getLogBytes() > runtime.settings().getExtendedRetentionBytes()
+            || computeStoredBytes() > getNearlyFullBytes())
         && searchedBounds.requiredSequence() < ownSequence;
   }
 
@@ -96,11 +118,18 @@ final class LogTrimmer {
   }
 
   void tick() {
+    commitLog.setLogFull(computeStoredBytes() >= runtime.settings().maxLogBytes());
     long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
     if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
       return;
     }
     searchNanos = runtime.getNanos();
+    // Only changes make a checkpoint due, so a log of barriers would wait for the periodic one.
+    if (computeStoredBytes() > getNearlyFullBytes()
+        && computeOffset(replica.state().getPosition() - replica.getCheckpoint().position(), 0)
+            > runtime.settings().maxLogBytes() / 2) {
+      replica.requestCheckpoint();
+    }
     Bounds bounds = computeBounds();
     previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
     if (!bounds.equals(searchedBounds)) {
@@ -146,6 +175,11 @@ final class LogTrimmer {
         requiredSequence,
         sites.stream().mapToLong(this::getCheckpointedSequence).min().orElse(Long.MAX_VALUE),
         expiredBytes,
+        computeStoredBytes() > getNearlyFullBytes()
+            ? computeOffset(
+                    replica.state().getPosition(), replica.state().getProgress().loggedBytes())
+                - getNearlyFullBytes()
+            : 0,
         FeedRetention.compute(replica));
   }
 
@@ -190,7 +224,9 @@ final class LogTrimmer {
     long sequence = entry.required().get(runtime.getSite());
     boolean needed = position > bounds.retainedPosition() || sequence > bounds.retainedSequence();
     return sequence > bounds.requiredSequence()
-        || (needed && entry.loggedBytes() >= bounds.expiredBytes())
+        || (needed
+            && entry.loggedBytes() >= bounds.expiredBytes()
+            && computeOffset(position, entry.loggedBytes()) >= bounds.expiredOffset())
         || bounds.feedRetention().includes(position, entry);
   }
 

@@ -74,7 +74,7 @@ public final class Replication {
             .toList();
     this.membership = membership;
     this.watermarkClock = new WatermarkClock(replica, commitLog, lease, sites);
-    this.trimmer = new LogTrimmer(replica, log, onReadFailure, standbys, sites);
+    this.trimmer = new LogTrimmer(replica, log, commitLog, onReadFailure, standbys, sites);
     this.importer =
         new Importer(
             replica, commitLog, lease, membership, standbys, copyReceiver, remoteSites, trimmer);

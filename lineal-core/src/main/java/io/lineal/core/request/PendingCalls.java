@@ -141,10 +141,12 @@ final class PendingCalls {
     }
   }
 
-  /** Routes {@code call} again once everything ordered so far, and one later entry, is applied. */
+  /**
+   * Routes {@code call} again once everything ordered so far is applied, and the epoch confirmed.
+   */
   void awaitBarrier(Call call) {
     suspend(call, WaitCause.QUEUE_COMMIT);
-    commitLog.addBarrier(
+    commitLog.addReadBarrier(
         () -> {
           call.confirmByBarrier();
           resume(call);

@@ -387,7 +387,7 @@ public final class Router {
     long remainingNanos = lease.getRemainingNanos();
     if (lease.needsRenewal(remainingNanos) && lease.isActive() && !renewingLease) {
       renewingLease = true;
-      commitLog.addBarrier(() -> renewingLease = false);
+      commitLog.addReadBarrier(() -> renewingLease = false);
     }
     return remainingNanos > 0;
   }

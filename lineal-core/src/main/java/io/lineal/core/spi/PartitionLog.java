@@ -65,6 +65,13 @@ public interface PartitionLog {
     void append(byte[] entry);
 
     /**
+     * Runs {@code onConfirmed} once it is proved that no later writer had finished opening at this
+     * call, or else fails the writer. It adds no entry, and needs one that this writer has
+     * committed.
+     */
+    void confirmEpoch(Runnable onConfirmed);
+
+    /**
      * Reads committed entries from {@code fromPosition}: at least one, none past {@code
      * toPosition}, and about {@code maxBytes} at most. Fails with {@link LogTrimmedException} if it
      * is trimmed.

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -61,6 +62,15 @@ public final class LedgerClient {
   public QuorumWriter createWriter(
       long ledgerId, List<String> ensemble, QuorumWriter.Listener listener) {
     return register(new QuorumWriter(createContext(ensemble), ledgerId, listener));
+  }
+
+  /** Completes if a majority still takes the entries of {@code writer}, which has committed one. */
+  public CompletableFuture<StoredEntry> repeatLastEntry(
+      QuorumWriter writer, List<String> ensemble) {
+    StoredEntry entry = Objects.requireNonNull(writer.getLastCommittedEntry());
+    RepeatedAdd add = register(new RepeatedAdd(createContext(ensemble), entry));
+    add.start();
+    return add.result;
   }
 
   /** Fences a ledger and stores its last entries on a majority. Returns its entry count. */

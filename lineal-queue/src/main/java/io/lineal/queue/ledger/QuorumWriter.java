@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to one ledger. An entry commits once it and all earlier ones are on a majority. */
 public final class QuorumWriter extends LedgerOperation {
@@ -45,6 +46,7 @@ public final class QuorumWriter extends LedgerOperation {
   private final Listener listener;
   private final List<Backlog> backlogs;
   private final List<PendingEntry> pendingEntries = new ArrayList<>();
+  private @Nullable StoredEntry lastCommittedEntry;
   private long committedEntryId = -1;
   private long tick;
   private boolean closed;
@@ -65,6 +67,10 @@ public final class QuorumWriter extends LedgerOperation {
     StoredEntry entry = StoredEntry.create(address, committedEntryId, body);
     pendingEntries.add(new PendingEntry(new Add(context.id(), entry, false), tick));
     sendPendingEntries();
+  }
+
+  @Nullable StoredEntry getLastCommittedEntry() {
+    return lastCommittedEntry;
   }
 
   public void close() {
@@ -148,6 +154,7 @@ public final class QuorumWriter extends LedgerOperation {
       }
     }
     if (lastEntry != null) {
+      lastCommittedEntry = lastEntry;
       // Any fenced majority has lastEntry or a later entry, and recovers from what that carries.
       listener.onCommitted(committedEntryId, lastEntry.getCommittedEntryId() + 1);
     }
