@@ -1,6 +1,6 @@
 # 14. One unreadable sector stops a queue node at every start
 
-State: fixed
+State: partly fixed
 
 The journal of 0.2.0 described it, and a model tester showed it on the real programs. This file is about the journal's segments.
 
@@ -12,6 +12,13 @@ threw too.
 **Fix.** The scan reads into a buffer, block by block where a large read fails. The node then counts as `INCOMPLETE`, copies from its peers, and
 [replaces the file](007-repaired-journal-counts-as-lost.md). A read error is no proof of a loss: until the catch-up ends the stamp and the file stay, and no write goes to or
 before an unreadable block. If the error was transient, on any number of nodes, a restart finds every entry.
+
+**A gap in the first fix.** A model tester found that a waiting node still copied from the peers that were up. That write sealed the segment behind the unreadable block, and the next start took the gap for a
+corrupt batch. A node with read errors now copies nothing until enough peers are up to finish, and its reclaimer waits too. Only the second half has a test in the project
+(`freesNoSegmentWhileAReadErrorAwaitsTheCatchUp`); the first was checked with the tester's reproduction.
+
+**What stays.** An unreadable `stamp`, `identity` or `disks` file still stops the node at every start, with no loss. An empty directory replaces it.
+`DiskFaultTest.catchesUpAnUnreadableDiskRegistry` is expected to fail.
 
 **Cost.** 32 MiB of native memory during a scan. A node that has to wait for its peers does not read the sector again until it is restarted.
 

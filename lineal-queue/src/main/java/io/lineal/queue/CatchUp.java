@@ -347,6 +347,10 @@ final class CatchUp {
   /** Returns the peers whose part of this node's logs it now has. */
   private List<Peer> copyFromPeers(List<Peer> peers, QueueMetadata metadata)
       throws InterruptedException {
+    // After a write, the next start would take the blocks that are unreadable now for corrupt.
+    if (store.hasReadErrors() && !mayServe(metadata, getDiskStates(peers))) {
+      return List.of();
+    }
     // A stale peer has entries that a later one in the list knows to be trimmed.
     peers.forEach(peer -> peer.status().inventory().trimPoints().forEach(store::trim));
     List<Peer> copied = new ArrayList<>();

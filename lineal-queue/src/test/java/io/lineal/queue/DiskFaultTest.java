@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,30 @@ final class DiskFaultTest {
             .until(() -> site.open(client, 0), _ -> true);
 
     ENTRIES.verify(writer, 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 14: an unreadable file beside the journal stops the node at every start",
+      withExceptions = AssertionError.class)
+  void catchesUpAnUnreadableDiskRegistry() throws Exception {
+    site.stopNode(0);
+    // Every read of a directory fails.
+    Path file = site.getDirectory(0).resolve("disks");
+    Files.deleteIfExists(file);
+    Files.createDirectory(file);
+    site.startNode(0);
+    FutureTask<Boolean> termination =
+        new FutureTask<>(
+            () -> {
+              site.getNode(0).awaitTermination();
+              return true;
+            });
+    Thread.ofVirtual().start(termination);
+
+    await().atMost(TaskQueue.TIMEOUT).until(() -> termination.isDone() || site.isReady(0));
+
+    assertThat(termination.isDone()).isFalse();
   }
 
   @Test

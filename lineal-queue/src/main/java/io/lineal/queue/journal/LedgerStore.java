@@ -59,6 +59,9 @@ public final class LedgerStore implements EntryStore, Closeable {
   private volatile boolean closed;
   private boolean hasReadErrors;
 
+  /** The reclaimer's writes would turn a transient read error into damage at the next start. */
+  private volatile boolean awaitsCatchUp;
+
   /**
    * Scans the journal in {@code directory} and starts its threads.
    *
@@ -94,7 +97,7 @@ public final class LedgerStore implements EntryStore, Closeable {
         };
     startThread("journal-writer", writeBatch);
     startThread("journal-allocator", pool::adjustSpares);
-    startThread("journal-reclaimer", () -> reclaimer.reclaimSegments(writer));
+    startThread("journal-reclaimer", () -> !awaitsCatchUp && reclaimer.reclaimSegments(writer));
   }
 
   private void loadSegments(List<JournalSegment> used, DamageListener damageListener)
@@ -142,6 +145,7 @@ public final class LedgerStore implements EntryStore, Closeable {
     LOG.warn(
         "{} has unreadable blocks; its entries will be copied from other queue nodes", segment);
     hasReadErrors = true;
+    awaitsCatchUp = true;
   }
 
   /** Tells a torn last batch from the loss of batches that were durable, and maybe acknowledged. */
@@ -172,6 +176,7 @@ public final class LedgerStore implements EntryStore, Closeable {
       pool.deleteDamaged(unreadable.removeLast());
     }
     reclaimer.discardRetained(writer);
+    awaitsCatchUp = false;
   }
 
   private void startThread(String name, Step step) {

@@ -240,6 +240,24 @@ final class LedgerStoreTest {
   }
 
   @Test
+  void freesNoSegmentWhileAReadErrorAwaitsTheCatchUp() throws Exception {
+    for (int entryId = 0; entryId < 9; entryId++) {
+      addEntry(LEDGER, entryId, LARGE);
+    }
+    closeStore();
+    reads.failBlock(directory.resolve("1.segment"), 8000);
+    openStore();
+
+    store.trim(new EntryAddress(LEDGER, 8));
+
+    await().during(Duration.ofMillis(500)).until(() -> store.getStatistics().writeCount() == 0);
+    closeStore();
+    reads.clearFailure();
+    openStore();
+    assertThat(damage).isEmpty();
+  }
+
+  @Test
   void servesAnEntryAgainAfterATransientReadError() throws Exception {
     addThreeSmallEntries();
     EntryAddress address = new EntryAddress(LEDGER, 1);
