@@ -22,9 +22,15 @@ insert whose failed condition was ignored, because that is also what a repeated 
 3. Once every site has logged the start, `restore` asks each where its log ends; a closed cluster now answers that one pull. An end beyond
    the noted cursors means that something was written. `restore` then notes the refusal, opens the cluster again, and exits 1.
    Comparing cursors needs no reads of a closed cluster, and `--resume` can repeat it after a crash.
+   A master also refuses a client's write that was forwarded or waiting when it logged the start, so no such write follows that end.
 4. `--resume` of an attempt that never closed the cluster starts from the beginning, with all checks.
 5. A failed insert condition fails a first pass, unless an earlier attempt of that write had an unknown outcome. A resumed pass writes
    unconditionally, and the master takes no version for a record that it already has with that content.
+
+A model tester of the first version found two faults. It lacked the master's refusal in step 3: a write that was forwarded over a slow link was ordered six seconds after the closing, and
+replaced a restored record. And it took any mutation for a client's, so a restore from a copy of the backup that had been interrupted before the closing opened a cluster that another restore kept
+closed. A restore now reopens only a cluster that it has closed itself, which it learns from a status request sent directly before its command, and notes. If it is killed between that command and
+the note, and a client has written in that same moment, the cluster stays closed. An owner in the stored phase would remove that window, but changes the format.
 
 A separate phase for "closed, but not yet checked" would let a refused cluster take another restore. It was not built: it changes the stored
 membership, and a cluster that clients write to is no target for a restore anyway.
@@ -37,4 +43,5 @@ client had added other keys before it closed. A resumed pass now loads each reco
 
 ## Tests
 
-`RestoreFaultTest.refusesClusterThatAClientWritesToAndLeavesItOpen`, `RestoreUpgradeTest`.
+`RestoreFaultTest.refusesClusterThatAClientWritesToAndLeavesItOpen`, `RestoreUpgradeTest`,
+`RestoreScenarioTest.masterRefusesWriteThatAnOpenSiteForwardsAfterItsStartOfARestore`.

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
  *        21  u8   1 if it stands in for a record that this replica's disk has damaged; never sent
  *        22  u8   1 if the record has an expiry time; 2 in a reply that hides an expired record
- *        23  u8   1 if its last write, other than a move, was from {@code lineal import}
+ *        23  u8   1 if its last write, other than a move or an expiry, was from {@code lineal import}
  *        24  the fields ({@link FieldsFormat}), only if the record is present
  *            i64  expiry time in milliseconds since 1970, only if the record has one
  * </pre>

@@ -33,7 +33,7 @@ public record WriteRequest(
   /** W7: marks a restore's write. A delete needs a present record, and others an absent one. */
   public static final long IF_RESTORING = -4;
 
-  /** W7: marks an unconditional write of a restore's later pass. */
+  /** W7: marks an unconditional write of a restore. */
   public static final long IF_RESTORING_CHANGES = -5;
 
   /** Needs version 0, and marks the record as {@linkplain RecordFormat#isImported imported}. */

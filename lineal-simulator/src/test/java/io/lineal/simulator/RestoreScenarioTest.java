@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +53,17 @@ class RestoreScenarioTest extends ScriptedScenario {
     assertThat(listPhases()).containsOnly(RestorePhase.STARTED);
     assertThat(getCondition(1).awaitedSites()).containsExactly(2);
     waitUntil(() -> getCondition(1).awaitedSites().isEmpty());
+  }
+
+  @Test
+  void masterRefusesWriteThatAnOpenSiteForwardsAfterItsStartOfARestore() {
+    List<Status> statuses = new ArrayList<>();
+    submitUpdate(1, KEY, reply -> statuses.add(reply.status()));
+
+    sendCommand(0, new SiteCommand.StartRestore());
+
+    assertThat(statuses).containsExactly(Status.RESTORING);
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(3);
   }
 
   private void replaceSiteZero() {

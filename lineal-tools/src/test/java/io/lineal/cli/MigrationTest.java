@@ -57,6 +57,7 @@ final class MigrationTest {
             .containsExactly(pass, pass, "first", null, "first", "client", pass);
       }
 
+      checkOverwriteOfExpiredRecord(cluster);
       CommandResult.runCommand(
               "site", "drain", "--site", "us-west", "--directory", cluster.getDirectory())
           .assertSuccess();
@@ -103,6 +104,22 @@ final class MigrationTest {
       assertThat(readRecords(restored, keys)).isEqualTo(readRecords(old, keys));
       runAt(restored, "restore", backup, "--resume").assertFailure(1, "has finished");
     }
+  }
+
+  /** The read waits for the delete of the expired record. */
+  private void checkOverwriteOfExpiredRecord(LocalCluster cluster) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("expired.csv"),
+            "key,pass,lineal_expires_at\nsession,first,2020-01-01T00:00:00Z\n");
+    runAt(cluster, "import", file).assertSuccess();
+    assertThat(runAt(cluster, "get", "session", "--consistency", "latest", "--json").output())
+        .containsPattern("\"version\" *: *2");
+
+    runAt(cluster, "import", writeRows(List.of("session"), "second"), "--overwrite")
+        .assertSuccess();
+
+    assertThat(readRecords(cluster, List.of("session"))).containsExactly(Map.of("pass", "second"));
   }
 
   private void interruptNextPass(LocalCluster cluster, Path backup) throws IOException {

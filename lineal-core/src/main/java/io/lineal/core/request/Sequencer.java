@@ -3,6 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.HotKeyLimiter;
@@ -280,6 +281,9 @@ final class Sequencer {
     } else if (!replication.getMembership().getPending().getMember(runtime.getSite()).isServing()) {
       // The site's retirement is pending, although it has not committed yet (F10).
       calls.fail(call, Status.NOT_LEADER);
+    } else if (!call.isInternal && write.isRestore() != isRestoring()) {
+      // W7: the write was forwarded, or arrived before the restore's start or end was logged.
+      calls.fail(call, write.isRestore() ? Status.INVALID : Status.RESTORING);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
@@ -292,6 +296,10 @@ final class Sequencer {
     } else {
       orderWrite(call, write, previous, effect, lacksValues);
     }
+  }
+
+  private boolean isRestoring() {
+    return replication.getMembership().getPending().getRestorePhase() == RestorePhase.STARTED;
   }
 
   private boolean canMoveTo(int site) {
@@ -326,6 +334,10 @@ final class Sequencer {
     byte[] record = effect.record();
     long version = computeNextVersion(previous);
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
+    if (call.deletesExpired) {
+      // An expiry is not a client's change, so a later import may still replace the record.
+      RecordFormat.setImported(record, RecordFormat.isImported(previous));
+    }
     RecordFormat.setLastMutation(
         record, runtime.getSite(), commitLog.getAppended().get(runtime.getSite()) + 1);
     RecordFormat.setWriter(
