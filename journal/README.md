@@ -3,6 +3,8 @@
 Each file records one design decision: the problem, the options that were tried with their numbers, and what failed. Its figures
 and class names are those of its time. [The manual](../README.md#documentation) describes the product as it is now.
 
+[The list of bugs](bugs/README.md) has one file for each bug: how it showed, its cause, its fix and that fix's cost.
+
 ## Replication and failover
 
 - [The commit path](commit-path.md)
