@@ -11,7 +11,7 @@ Found by a model tester of expiry. Two of six nodes restarted 8 h ahead, and del
 - A pong has the sender's wall clock, its confirmed expiry clock, and its deletion limit. A new replica adopts a confirmed clock. With none, it needs a majority of the sites, and waits up to 5 s to hear every peer first.
 - A site has one vote. A local peer counts beside other sites only if it contradicts the own clock, which still settles a tie at two sites.
 - A confirmed clock steps only as far as a confirmed peer and the wall clocks' median both go.
-- The **deletion limit** is a time in entries and checkpoints that advances at most twice as fast as the uptime, so no start makes it jump. Deletes that no request needs stop there, and so do all deletes on an unconfirmed clock.
+- The **deletion limit** is a time in entries and checkpoints that advances at most twice as fast as the uptime, so no start makes it jump. Deletes that no request needs stop there, and so do an unconfirmed clock's deletes of records that seemed expired at its start.
   An unconditional replacement or delete is exempt, since its result is the same either way.
 
 ## Rejected by reasoning
@@ -23,6 +23,17 @@ Found by a model tester of expiry. Two of six nodes restarted 8 h ahead, and del
 | Start the expiry clock itself at the logged time | After a real outage, expired tokens would be served for as long again |
 | Keep the limit in `createdMillis`, with no new field | After every outage, new entries would look old, and feeds would lose retention |
 | A limit that only ever runs at double speed | After one start in 1970, nothing would be swept for decades. It now gives way after an hour on a confirmed clock |
+
+## What a model tester found in the first version
+
+Each showed on real processes, and has a test that failed before its correction.
+
+| Find | Cause | Correction |
+| --- | --- | --- |
+| A retried increment was applied twice after a jump of all clocks | Entries had the slewed time, and bug 21's fix forgets write IDs by the intervals between entries | Entries have the median, which jumps once |
+| Two clocks 3 s apart never confirmed, and a new cluster then deleted nothing | Two tolerated errors differ by up to 4 s, and only a confirmed clock started a limit | They agree within 4 s, and a limit starts after 5 s in any case |
+| A lone node failed requests for keys that were written after its start | The limit lagged by the idle time and the outage | A record that had not expired at the start needs no limit |
+| 30 s into a cut, a site followed the clocks that it had ignored | A local peer's reading evicted those of the other sites | Only another site's does. A step after a suspension then has to clear them, and uses the own wall clock |
 
 ## Cost
 

@@ -225,6 +225,10 @@ class ExpiryScenarioTest extends ScriptedScenario {
 
   @Test
   void masterCatchesUpAtOnceAfterASuspension() {
+    checkExpiryAfterSuspension();
+  }
+
+  private void checkExpiryAfterSuspension() {
     Node preferred = cluster.selectLeader(0);
     preferred.getProcess().suspend();
     runSeconds(100);
@@ -278,9 +282,7 @@ class ExpiryScenarioTest extends ScriptedScenario {
     leader.setExpiryClockError(YEAR_MILLIS);
     leader.getProcess().setReportedClockError(YEAR_MILLIS);
 
-    readAt(leader, ReadLevel.LATEST);
-
-    assertThat(LogEntry.parse(cluster.getLog(0).getRetainedEntries().getLast()).createdMillis())
+    assertThat(appendEntry().createdMillis())
         .isBetween(environment.getTrueMillis() - 1000, environment.getTrueMillis());
   }
 
@@ -293,6 +295,56 @@ class ExpiryScenarioTest extends ScriptedScenario {
     runSeconds(1);
 
     checkRecordsExpireOnTime();
+  }
+
+  @Test
+  void entriesAgeAtTheRealRateAfterAStepOfAllClocks() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    runSeconds(2);
+    long firstMillis = appendEntry().createdMillis();
+    runSeconds(10);
+
+    assertThat(appendEntry().createdMillis() - firstMillis).isBetween(10_000L, 11_000L);
+  }
+
+  @Test
+  void siteKeepsIgnoringItsClocksDuringACut() {
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    cluster.getNodes(0).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    runSeconds(2);
+    var _ = cluster.network.isolateSite(0);
+
+    runSeconds(TTL_SECONDS - 10);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+  }
+
+  @Test
+  void masterCatchesUpAfterASuspensionDuringACut() {
+    var _ = cluster.network.isolateSite(0);
+    runSeconds(5);
+
+    checkExpiryAfterSuspension();
+  }
+
+  @Test
+  void loneMasterExpiresANewRecordOnTimeAfterALongOutage() {
+    insertExpiring(KEY, 100 * TTL_SECONDS);
+    runSeconds(TTL_SECONDS);
+    Node node = startAlone(/* errorMillis= */ 0);
+    insertExpiring(KEY, 1);
+    runSeconds(2);
+
+    Reply reply = readAt(node, ReadLevel.LATEST);
+
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+  }
+
+  private LogEntry appendEntry() {
+    readAt(cluster.selectLeader(0), ReadLevel.LATEST);
+    return LogEntry.parse(cluster.getLog(0).getRetainedEntries().getLast());
   }
 
   /** Restarts only the leader of site 0, which is cut off, and waits until it leads. */

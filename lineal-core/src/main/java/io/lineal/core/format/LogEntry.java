@@ -13,7 +13,7 @@ import java.util.Arrays;
  * @param epoch with the position, identifies the entry
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry
- * @param createdMillis the leader's expiry clock, by which the entry expires for feeds
+ * @param createdMillis the median of the wall clocks (E4), by which the entry expires for feeds
  * @param deletionLimitMillis E6: the leader's deletion limit, or 0
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
  * @param membership as of this entry

@@ -355,7 +355,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
     long limitMillis = runtime.expiryClock().getStoredLimitMillis();
-    long nowMillis = Math.max(runtime.expiryClock().getEarliestMillis(), limitMillis);
+    long nowMillis = runtime.expiryClock().getEntryMillis();
     LogEntry entry =
         LogEntry.create(
             writer.getEpoch(),

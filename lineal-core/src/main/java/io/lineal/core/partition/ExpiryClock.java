@@ -31,6 +31,7 @@ public final class ExpiryClock {
 
   private final Scheduler scheduler;
   private final long startNanos;
+  private final long startWallMillis;
   private final PeerClocks peers = new PeerClocks();
   private final DeletionLimit deletionLimit = new DeletionLimit();
 
@@ -44,7 +45,8 @@ public final class ExpiryClock {
   public ExpiryClock(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.startNanos = scheduler.getNanos();
-    this.slewedMillis = scheduler.getExpiryWallMillis();
+    this.startWallMillis = scheduler.getExpiryWallMillis();
+    this.slewedMillis = startWallMillis;
   }
 
   /** Returns true if {@code record} has an expiry time that this clock has reached. */
@@ -77,12 +79,30 @@ public final class ExpiryClock {
    * ClockReading#UNKNOWN}. A leader has read its log, so if that had no limit, it starts one.
    */
   public long getDeletionLimitMillis() {
-    if (confirmed && !deletionLimit.isKnown()) {
+    if (!deletionLimit.isKnown() && (confirmed || getUptimeMillis() >= PEER_WAIT_MILLIS)) {
       deletionLimit.raiseTo(getEarliestMillis(), getUptimeMillis());
     }
     return deletionLimit.isKnown()
         ? limitStep(getEarliestMillis(), deletionLimit.extrapolate(getUptimeMillis(), MAX_RATE))
         : UNKNOWN;
+  }
+
+  /**
+   * E6: returns true if a request may have a record with {@code expiryMillis} deleted. An
+   * unconfirmed clock can be wrong about how long the outage was, but has measured the time since.
+   */
+  public boolean mayDeleteOnRequest(long expiryMillis) {
+    return confirmed || expiryMillis > startWallMillis || expiryMillis <= getDeletionLimitMillis();
+  }
+
+  /**
+   * Returns the time for a new entry. It does not slew, because a replay takes the intervals
+   * between entries for real time (T1).
+   */
+  public long getEntryMillis() {
+    return confirmed
+        ? computeLowerMedian()
+        : Math.max(computeLowerMedian(), deletionLimit.getMillis());
   }
 
   /** Returns the deletion limit for an entry or a checkpoint. */
@@ -125,7 +145,7 @@ public final class ExpiryClock {
 
   /**
    * A new clock adopts {@code peerMillis}. A confirmed one that has missed some time, as in a
-   * suspension, steps as far as both that and the wall clocks vouch for.
+   * suspension, steps as far as both that and its wall clock, or the median, vouch for.
    */
   private void followPeer(long peerMillis) {
     long ownMillis = getSlewedMillis();
@@ -133,8 +153,12 @@ public final class ExpiryClock {
     long agreedMillis =
         Math.clamp(
             ownMillis, Math.min(peerMillis, medianMillis), Math.max(peerMillis, medianMillis));
+    long reachedMillis = Math.min(peerMillis, scheduler.getExpiryWallMillis());
     if (!confirmed) {
       confirmTime(peerMillis);
+    } else if (reachedMillis > ownMillis + TOLERANCE_MILLIS) {
+      peers.clear(); // The uptime has missed the same time as this clock.
+      confirmTime(reachedMillis);
     } else if (!PeerClocks.isNear(agreedMillis, ownMillis)) {
       confirmTime(agreedMillis);
     }
@@ -152,7 +176,7 @@ public final class ExpiryClock {
     boolean countsSites = otherSiteCount > 0;
     long agreeingCount =
         peers.countAgreeing(countsSites, medianMillis - uptimeMillis)
-            + (PeerClocks.isNear(medianMillis, scheduler.getExpiryWallMillis()) ? 1 : 0);
+            + (PeerClocks.mayAgree(medianMillis, scheduler.getExpiryWallMillis()) ? 1 : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
       confirmTime(medianMillis);
     }

@@ -33,9 +33,18 @@ final class PeerClocks {
   void addReading(boolean isLocal, int peer, ClockReading reading, long uptimeMillis) {
     (isLocal ? samplesByLocalNode : samplesByOtherSite)
         .put(peer, new Sample(reading, uptimeMillis));
-    // Only a new reading removes old ones, so a replica that is cut off keeps its last ones.
-    samplesByOtherSite.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
+    // A replica that is cut off keeps the last readings of the other sites.
+    if (!isLocal) {
+      samplesByOtherSite.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
+    }
     samplesByLocalNode.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
+  }
+
+  /** Forgets all readings, whose age the uptime no longer tells. */
+  void clear() {
+    samplesByOtherSite.clear();
+    samplesByLocalNode.clear();
+    offsets = new long[0];
   }
 
   /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */
@@ -56,7 +65,7 @@ final class PeerClocks {
   /** Counts the other sites, or else the local peers, whose wall clock has {@code offset}. */
   long countAgreeing(boolean countsSites, long offset) {
     return listWallOffsets(countsSites ? samplesByOtherSite : samplesByLocalNode)
-        .filter(peerOffset -> isNear(peerOffset, offset))
+        .filter(peerOffset -> mayAgree(peerOffset, offset))
         .count();
   }
 
@@ -93,6 +102,11 @@ final class PeerClocks {
 
   private static LongStream listWallOffsets(Map<Integer, Sample> samples) {
     return samples.values().stream().mapToLong(Sample::getWallOffset);
+  }
+
+  /** Two clocks can err in opposite directions. */
+  static boolean mayAgree(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= 2 * TOLERANCE_MILLIS;
   }
 
   static boolean isNear(long firstMillis, long secondMillis) {

@@ -14,6 +14,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** E1: deletes the expired records that this site masters. */
@@ -48,18 +49,14 @@ final class RecordExpirer {
               limitMillis,
               site -> replica.state().resolveMaster(site) == runtime.getSite(),
               maxCount)
-          .forEach(key -> deleteIfExpired(key, limitMillis));
+          .forEach(key -> deleteIfExpired(key, millis -> millis <= limitMillis));
     }
   }
 
   /** E3: routes {@code call}, whose record has expired, again once the delete has committed. */
   void awaitDelete(Call call) {
     calls.watchKey(call);
-    deleteIfExpired(
-        call.getKey(),
-        clock.isConfirmed() || discardsRecord(call)
-            ? clock.getEarliestMillis()
-            : clock.getDeletionLimitMillis());
+    deleteIfExpired(call.getKey(), discardsRecord(call) ? _ -> true : clock::mayDeleteOnRequest);
   }
 
   /** E6: returns true if {@code call} has the same effect whether or not its record has expired. */
@@ -71,19 +68,19 @@ final class RecordExpirer {
         && write.expiry().condition() == ExpiryChange.Condition.ALWAYS;
   }
 
-  private void deleteIfExpired(Key key, long limitMillis) {
+  private void deleteIfExpired(Key key, LongPredicate mayDelete) {
     if (pendingKeys.add(key)) {
-      checkRecord(key, limitMillis);
+      checkRecord(key, mayDelete);
     }
   }
 
-  private void checkRecord(Key key, long limitMillis) {
+  private void checkRecord(Key key, LongPredicate mayDelete) {
     long handle = replica.findRecord(key);
     if (handle == RecordReader.NOT_CACHED) {
-      replica.store().load(key, () -> checkRecord(key, limitMillis));
+      replica.store().load(key, () -> checkRecord(key, mayDelete));
     } else if (lease.isActive()
         && replica.records().isExpired(handle)
-        && RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0) <= limitMillis
+        && mayDelete.test(RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0))
         && replica.state().isMaster(key, replica.records().peekHeader(handle))) {
       submitDelete(key, replica.records().getVersion(handle));
     } else {

@@ -43,6 +43,28 @@ class SiteContactsTest {
     assertThat(restarted.expiryClock.getEarliestMillis()).isEqualTo(WALL_MILLIS);
   }
 
+  @Test
+  void clockThatNoPeerConfirmsStartsADeletionLimit() {
+    ReplicaProcess process = new ReplicaProcess(0x1111_2222_3333_4444L);
+    assertThat(process.expiryClock.getDeletionLimitMillis()).isEqualTo(ClockReading.UNKNOWN);
+
+    process.nanos += Duration.ofSeconds(10).toNanos();
+
+    assertThat(process.expiryClock.getDeletionLimitMillis()).isEqualTo(WALL_MILLIS);
+  }
+
+  @Test
+  void clocksWithOppositeToleratedErrorsConfirmEachOther() {
+    ExpiryClock clock = new ReplicaProcess(0x1111_2222_3333_4444L).expiryClock;
+    ClockReading reading =
+        new ClockReading(WALL_MILLIS - 3000, ClockReading.UNKNOWN, ClockReading.UNKNOWN);
+
+    clock.addReading(/* isLocal= */ false, 1, reading, /* requestNanos= */ 0);
+    clock.confirmByMajority(/* otherSiteCount= */ 1, /* localPeerCount= */ 0);
+
+    assertThat(clock.isConfirmed()).isTrue();
+  }
+
   /** Node 0 of a site of three, whose monotonic clock starts at 0. */
   private static final class ReplicaProcess implements Scheduler, Transport {
     private final List<Message> sentMessages = new ArrayList<>();
