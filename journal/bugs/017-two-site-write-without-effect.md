@@ -13,6 +13,8 @@ that version's mutation. If too few sites are reachable, it is refused with `UNR
 The answer is fixed at the barrier and then held. Evaluating it again at each status would starve it on a record that keeps changing, whose last mutation is never replicated yet.
 Giving such a write a version was rejected: the documents promise an unchanged version for it.
 
+A model tester then showed that Redis's `GETDEL` and `SET NX GET` still answered from a read alone. They now send a write too, as the entry for bug 28 describes.
+
 With imports by reference, the other site has applied the earlier one-site write but not logged its payload. That needs a second fault to lose, and is part of bug 88.
 
 **Cost.** Such a write waits for up to a round trip and a status interval, if its record has just changed. A `LATEST` read still does not tell whether other sites have a write; the documents now say so.
