@@ -45,6 +45,12 @@ A request that is delayed before it reaches the host: in the sender's buffer dur
 No fix is possible in the server. An HTTP or Redis request carries no time, so a request that was delayed by 15 s has the same bytes, at the same moment, as one that
 was sent 15 s later, and that one must be applied. A version condition closes the gap. For a request that the client sends again, see [bug 87](087-redis-resend-and-incr-on-hash.md).
 
+## A socket that is never emptied
+
+A model tester kept 3,000 writes of 2 KB in flight on one connection, and 17 to 37% were refused within 1.5 s of their send; 0.2.0 refused none. Above 4 MiB the node stops reading ahead, so no read emptied the socket, and every write
+was charged for the whole busy period. `BacklogBound` now also uses the size of the receive buffer: bytes beyond what that could hold at some time arrived later. The case then had 225,968 writes and no error, in one run, and its HTTP form none either.
+The bound is twice the buffer's size divided by the connection's rate, so a slow connection with a large buffer can still be refused early. `BacklogBoundTest` tests the rule; no test in CI runs that case.
+
 ## Cost
 
 A write loses 10 to 20 ms of its timeout, except that timeouts below 100 ms keep their length. Each event loop wakes 100 times a second.

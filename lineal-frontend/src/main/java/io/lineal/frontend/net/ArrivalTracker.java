@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
 
@@ -15,12 +16,13 @@ import java.util.Objects;
  *
  * <p>Input that is read now arrived after the socket was last empty. That is the time of the {@link
  * PollClock}, unless the socket has a backlog: reading was suspended, or Netty ended a read loop at
- * its message limit. Confined to the channel's event loop.
+ * its message limit. {@link BacklogBound} then applies. Confined to the channel's event loop.
  */
 final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Long> EARLIEST_NANOS =
       AttributeKey.valueOf(ArrivalTracker.class, "earliestNanos");
 
+  private final BacklogBound backlogBound = new BacklogBound();
   private long earliestNanos;
   private long readNanos = DeadlineClock.SYSTEM.getNanos();
   private int readCount;
@@ -69,6 +71,10 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     readCount++;
     readNanos = DeadlineClock.SYSTEM.getNanos();
     isLastReadShort = message instanceof ByteBuf input && input.isWritable();
+    if (message instanceof ByteBuf input) {
+      earliestNanos = backlogBound.raiseEarliestTime(earliestNanos);
+      backlogBound.countBytes(input.readableBytes());
+    }
     if (message instanceof Channel connection) {
       connection.attr(EARLIEST_NANOS).set(earliestNanos);
     }
@@ -90,6 +96,12 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
         advanceEarliestTime();
       }
       setBacklog(suspended || !isEmptied);
+      if (hasBacklog
+          && context.channel().isActive()
+          && context.channel().config() instanceof SocketChannelConfig config) {
+        // The JDK reports half of the size that Linux uses.
+        backlogBound.addMark(readRequestedNanos, () -> 2L * config.getReceiveBufferSize());
+      }
       readCount = 0;
     }
     context.fireChannelReadComplete();
