@@ -40,14 +40,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.commands.ProtocolCommand;
 
 /** Runs unmodified Redis clients and the HTTP API against real processes at two sites. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class FrontendClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -180,13 +184,15 @@ final class FrontendClusterTest {
     }
   }
 
+  /** Runs before the failovers of the other tests, after which a scan may repeat keys. */
   @Test
+  @Order(1)
   void lettuceScansAllNodes() {
     try (RedisClusterClient client = createLettuce();
         StatefulRedisClusterConnection<String, String> connection = client.connect()) {
       List<String> keys = IntStream.range(0, 20).mapToObj(index -> "scan:" + index).toList();
       keys.forEach(key -> connection.sync().hset(key, "a", "1"));
-      // A scan reads at level ANY. It repeats keys after the failovers of the other tests.
+      // A scan reads at level ANY.
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
@@ -195,7 +201,7 @@ final class FrontendClusterTest {
                           ScanIterator.scan(
                               connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3))
                               .stream())
-                      .hasSameElementsAs(keys));
+                      .containsExactlyInAnyOrderElementsOf(keys));
     }
   }
 

@@ -278,7 +278,10 @@ final class LedgerStoreTest {
 
     openStore();
 
-    assertThat(damage).first().asString().contains("0.segment is truncated");
+    assertThat(damage)
+        .satisfiesExactly(
+            report -> assertThat(report).contains("0.segment is truncated"),
+            report -> assertThat(report).contains("but was synced up to"));
   }
 
   @Test
