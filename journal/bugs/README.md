@@ -34,6 +34,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [170](170-future-entries-stop-erasure.md) | Entries written under a clock that was ahead stopped the erasure of the log | partly fixed |
 | [173](173-retry-reports-other-master.md) | A retried write reports a later version's master site | open |
 | [178](178-rebuild-command-in-closed-cluster.md) | `site rebuild` reports a failure in a cluster that is closed for a restore | open |
+| [179](179-write-overtakes-shed-write.md) | A Redis write can overtake a shed write to the same key | open |
 
 ## Fixed
 
@@ -146,10 +147,11 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
   A running node whose ZooKeeper files were all deleted does not repair them. With `queue.max_size` above the disks' size, a site did not accept writes again after its journals had filled (seen once on each build).
 - **Replicas.** `Repairer` can copy from a replica that a suspect has just fed. `ReplicaRunner.publishState` trusts an old disk's checkpoint. A site behind a cut link can copy for ever (`Importer.needsCopy`).
   A page with hot keys can exceed 16 MiB. `Recovery.READ_BYTES` is outside every budget. `WriteExpiry` may forget the write IDs of a local copy early. Refuted: `verify` does name a raised sequence.
-- **Clients.** One client's large reads, or reads with many field names, get others refused. Spring Session's `changeSessionId` needs `RENAME`.
-- **Expiry.** At three sites, one that starts ahead may lengthen times to live; at two it did not. A log's last entry keeps erased bytes.
+- **Clients.** One client's large reads, or reads with many field names, get others refused. Spring Session's `changeSessionId` needs `RENAME`. A write that waited in its sender's buffer gets a new timeout.
+- **Expiry.** At three sites, one that starts ahead may lengthen times to live; at two it did not. A log's last entry keeps erased bytes. With one site and `replicas = 1`, a node confirms its own wrong clock.
+  Two sites that start together, one with clocks behind, serve expired records. An unconfirmed clock deletes before a replacement that may then be refused. A clock difference of 10 s may make `status` exit with 1.
 - **Backups and feeds.** A feed whose origin cannot read its log gets empty batches for ever. `ChangeFeed` counts its consumer's idle time as an outage. An export from before `site remove` cannot be imported whole (seen once).
   A rebuild just after a restore has closed the cluster may count as a client's write.
 - **Sites.** `site add` can return while a cut-off site's writes are missing. `Placement.addSite` never learns a taken-over site. `selectSuccessor` can choose a survivor that is far behind. `removeSite` after `REBUILDING` leaves a nameless member.
-  Takeovers and rebuilds test the current `replication.imports`, although the log may have older references. A single site that adds two at once and loses both cannot drop them.
+  Takeovers and rebuilds test the current `replication.imports`, although the log may have older references. An old node that reaches a new node of its rebuilt site may be confirmed. A single site that adds two at once and loses both cannot drop them.
 - **Security.** A node adopts a certificate that names another host, and stays ready after its own has expired. `identity remove` by another user can leave a file that the nodes cannot read.
