@@ -11,5 +11,7 @@ Known from [the entry on expiry](../expiry.md), and shown by a model tester: a l
 **Open.** If most sites start ahead and hear no confirmed clock, records read as absent, and a write or a `LATEST` read of one deletes it. The nodes' state and every message are then the same as after a real outage of that length,
 in which those records must expire. Holding such requests until the limit has passed would instead refuse, after every real outage, each login that touches an expired key, for up to an hour. That was not built.
 
+Two voters that start together with different clocks have no majority either. A time to live then starts on the later clock and ends on the earlier: with one of two nodes an hour ahead, a record with 1 s to live was still served. That has no test.
+
 **Tests.** `ExpiryScenarioTest.loneMasterWithAClockThatIsAheadDeletesNothing` and `recordsOutlastAStartOfAllNodesWithClocksThatAreAhead` failed before.
 `readDeletesNothingAfterAStartOfAllNodesWithClocksThatAreAhead` is expected to fail.
