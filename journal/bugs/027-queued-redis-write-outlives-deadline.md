@@ -38,3 +38,6 @@ With two sites on a busy machine, a pipeline of 20,000 inserts ended in 1.8 s wi
 
 `RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `refusesAWriteThatWaitedInTheSocket`, `pipelinedReadsTimeOutTogether`, `readThatWaitedBehindWritesIsServed` and `waitingReadsOfAKeyShareOneReadUpToTheNextWrite`.
 On real processes the later write is kept, and the `PING` takes 2.1 s.
+
+Shared reads at first hid a pipelined key from the hot keys, because only replicas counted requests. `DiagnosisTest.hotKeysCoverAllInterfacesAndReachNoLogOrMetric` failed in CI.
+The front end now samples the reads that join another.

@@ -13,12 +13,14 @@ import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.diagnosis.HotKeySampler;
 import io.lineal.frontend.monitor.RequestTimers;
 import io.lineal.frontend.monitor.RequestTimers.Operation;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.security.KeyScope;
@@ -42,10 +44,12 @@ public final class RecordService {
 
   private final NodeContext node;
   private final RequestTimers timers;
+  private final HotKeySampler joinedReadSampler;
 
   public RecordService(NodeContext node, RequestTimers timers) {
     this.node = node;
     this.timers = timers;
+    this.joinedReadSampler = new HotKeySampler(node.view().getDiagnostics().getHotKeys());
   }
 
   /** Reads a record. The result may complete on a replica's thread, so callbacks must be short. */
@@ -85,7 +89,13 @@ public final class RecordService {
         : shared.startOrJoinRead(
             level,
             options.minVersion(),
-            () -> LocalRead.start(node, key, options, level, nowNanos));
+            () -> LocalRead.start(node, key, options, level, nowNanos),
+            () -> countJoinedRead(new ReadRequest(0, key, 0, level, options.minVersion())));
+  }
+
+  /** No replica sees such a read, so none counts it for the hot keys. */
+  private synchronized void countJoinedRead(ReadRequest read) {
+    joinedReadSampler.countRequest(read);
   }
 
   private CompletableFuture<VersionedRecord> startSessionRead(

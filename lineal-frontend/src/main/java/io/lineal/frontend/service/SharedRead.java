@@ -18,11 +18,16 @@ public final class SharedRead {
   private volatile @Nullable Started last;
 
   CompletableFuture<VersionedRecord> startOrJoinRead(
-      ReadLevel level, long minVersion, Supplier<CompletableFuture<VersionedRecord>> read) {
+      ReadLevel level,
+      long minVersion,
+      Supplier<CompletableFuture<VersionedRecord>> read,
+      Runnable onJoin) {
     Started started = last;
     if (started == null || started.level() != level || started.minVersion() != minVersion) {
       started = new Started(level, minVersion, read.get());
       last = started;
+    } else {
+      onJoin.run();
     }
     return started.result();
   }

@@ -8,6 +8,7 @@ import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
+import io.lineal.frontend.diagnosis.HotKeySampler;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;

@@ -1,19 +1,18 @@
-package io.lineal.server.replica;
+package io.lineal.frontend.diagnosis;
 
-import io.lineal.frontend.diagnosis.HotKeyCounter;
 import io.lineal.protocol.Request;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Passes a sample of one replica's requests on, so that the others pay only for a decrement. */
-final class HotKeySampler {
+/** Passes a sample of requests on, so that the others pay only for a decrement. Not thread-safe. */
+public final class HotKeySampler {
   private final HotKeyCounter counter;
   private int requestsUntilSample = drawInterval();
 
-  HotKeySampler(HotKeyCounter counter) {
+  public HotKeySampler(HotKeyCounter counter) {
     this.counter = counter;
   }
 
-  void countRequest(Request request) {
+  public void countRequest(Request request) {
     if (--requestsUntilSample == 0) {
       requestsUntilSample = drawInterval();
       counter.recordSample(request);
