@@ -1,11 +1,17 @@
-# 179. A Redis write can overtake a shed write to the same key
+# 179. A Redis write could overtake a shed write to the same key
 
-State: open
+State: fixed
 
-Found by a model tester of the front ends' fixes, in 3 of 3 runs. Shedding came with the fix of bug 36.
+Found by a model tester of the front ends' fixes, in 3 of 3 runs. Shedding came with the fix of [bug 36](036-large-redis-pipeline-deadlocks.md).
 
-While another, stalled client holds 40% of a port's buffers, a connection with unread replies has a write shed with `REFUSED`. It reads some replies and sends a second write to that key, which is applied although the refusal has not been sent yet.
+**How it showed.** Another, stalled client held 40% of a port's buffers. A connection with unread replies had a write shed with `REFUSED`. It read some replies and sent a second write to that key,
+which was applied although the refusal had not been sent yet.
 
-**Cause, from reading.** `ReadAhead.updateState` ends the shedding once no request waits, although the socket has a backlog, and `WriteGate` never learns a shed write's keys.
+**Cause.** Only the shedding itself kept the order, and it ended once no request waited, although the second write was still in the socket. A shed command's keys are dropped to save memory, so `RefusedWrites` never learned them.
 
-No fix was attempted, and it has no test yet. The refusal is reported, and stock clients do not repeat it.
+**Fix.** `WriteGate` treats a shed command as a refused write to every key. A write that arrived before the last shed reply was sent gets the same refusal, and `RefusedWrites` covers its keys from there.
+Rejected on paper: shedding until the socket is empty. That also refuses reads, and might never end on a busy connection.
+
+**Cost.** Such a write is refused even if no shed command had its key.
+
+**Test.** `ConnectionLimitsTest.refusesAWriteThatArrivesBeforeTheReplyToAShedOneIsSent`.

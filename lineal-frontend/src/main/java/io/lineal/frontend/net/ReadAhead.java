@@ -38,7 +38,9 @@ final class ReadAhead {
             && (guard.getHeldBytes() < MAX_HELD_BYTES || isBlocked(channel)));
   }
 
-  /** Once it has begun, shedding lasts while requests wait, so that none overtakes a shed one. */
+  /**
+   * Once it has begun, shedding lasts while requests wait, so that the shed ones share one entry.
+   */
   boolean shouldShedRequest() {
     shedding |= stalled && !guard.hasReadAheadBudget();
     return shedding;

@@ -41,10 +41,12 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private static final int REQUEST_BYTES = 192;
   static final int WORD_BYTES = 24;
 
+  private static final Reply.Refusal SHED_REPLY =
+      new Reply.Refusal(
+          "REFUSED the pipeline exceeds the connection buffers; read replies before sending more");
+
   private static final RedisRequest SHED_REQUEST =
-      new RedisRequest.Rejected(
-          "REFUSED the pipeline exceeds the connection buffers; read replies before sending more",
-          /* fatal= */ false);
+      new RedisRequest.Rejected(SHED_REPLY.text(), /* fatal= */ false);
 
   private static final Reply CANCELLED = Reply.error("REFUSED the connection has closed");
 
@@ -82,6 +84,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected CompletableFuture<Result> execute(
       RedisRequest request, long sequence, Arrival arrival, ResultBudget results) {
+    if (request.equals(SHED_REQUEST)) {
+      writeGate.recordShedCommand(sequence);
+    }
     CompletableFuture<Reply> reply;
     try {
       reply =
@@ -119,6 +124,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     }
     ReadOptions chosenOptions = state.getReadOptions();
     SharedRead sharedRead = findSharedRead(command, keys);
+    boolean followsShedCommand = writeGate.followsShedCommand(arrival);
     return queue.submit(
         keys,
         () -> {
@@ -132,8 +138,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
           Caller caller =
               new Caller(policy, results, arrival.earliestNanos(), readStartNanos, sharedRead);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
-          return startCommand(
-              command, new Invocation(words, keys, options, caller, state), sequence, arrival);
+          Invocation call = new Invocation(words, keys, options, caller, state);
+          return command.write() && followsShedCommand
+              ? writeGate.runWrite(call, sequence, arrival, () -> completedFuture(SHED_REPLY))
+              : startCommand(command, call, sequence, arrival);
         });
   }
 

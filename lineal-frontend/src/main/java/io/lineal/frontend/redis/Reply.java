@@ -19,6 +19,10 @@ interface Reply {
       return text.startsWith("MOVED ");
     }
 
+    boolean invitesRetry() {
+      return !text.startsWith("REFUSED ");
+    }
+
     /** Returns this refusal as an error that no stock client repeats by itself. */
     Refusal withoutRetry() {
       String cause =

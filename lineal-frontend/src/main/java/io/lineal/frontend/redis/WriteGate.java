@@ -7,6 +7,7 @@ import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which writes of one connection run, and which refusals may invite a retry. Stock clients
@@ -22,6 +23,26 @@ final class WriteGate {
 
   private final RefusedWrites refusedWrites = new RefusedWrites();
   private final PendingRetries pendingRetries = new PendingRetries();
+
+  /** The last shed command whose reply is unsent, or 0. Confined to the event loop. */
+  private long unsentShedSequence;
+
+  private @Nullable Long shedReplyNanos;
+
+  void recordShedCommand(long sequence) {
+    unsentShedSequence = sequence;
+  }
+
+  /**
+   * Returns true if the next command arrived before the reply to a shed one was sent. The keys of
+   * that one are not kept, so it counts as a refused write to every key.
+   */
+  boolean followsShedCommand(Arrival arrival) {
+    return unsentShedSequence != 0
+        || (shedReplyNanos != null
+            && arrival.receivedNanos() - shedReplyNanos <= 0
+            && arrival.earliestNanos() - shedReplyNanos <= 0);
+  }
 
   /** Returns the reply to {@code call}. The result of {@code write} must not fail. */
   CompletableFuture<Reply> runWrite(
@@ -48,6 +69,10 @@ final class WriteGate {
 
   void handleReplySent(long sequence, Arrival arrival) {
     refusedWrites.handleReplySent(sequence, arrival);
+    if (sequence == unsentShedSequence) {
+      unsentShedSequence = 0;
+      shedReplyNanos = DeadlineClock.SYSTEM.getNanos();
+    }
   }
 
   void handleIdle() {
@@ -58,7 +83,8 @@ final class WriteGate {
     long nowNanos = DeadlineClock.SYSTEM.getNanos();
     long arrivalNanos = arrival.earliestNanos();
     boolean invitesRetry =
-        nowNanos - arrivalNanos < MAX_RETRY_AGE_NANOS
+        refusal.invitesRetry()
+            && nowNanos - arrivalNanos < MAX_RETRY_AGE_NANOS
             && !pendingRetries.hasOtherRetry(call, arrivalNanos)
             && (refusal.isRedirect() || pendingRetries.tryAddRetry(call, arrivalNanos, nowNanos));
     return invitesRetry ? refusal : refusal.withoutRetry();

@@ -264,6 +264,30 @@ final class ConnectionLimitsTest {
     }
   }
 
+  /**
+   * The padding exceeds the socket buffers, so the node has shed the first write once it is sent.
+   */
+  @Test
+  void refusesAWriteThatArrivesBeforeTheReplyToAShedOneIsSent() throws IOException {
+    String largeCommand = TestSocket.encodeCommand("ECHO", "x".repeat(1_800_000));
+    String padding = TestSocket.encodeCommand("ECHO", "x".repeat(10_000)).repeat(4000);
+    try (TestNode node = startNode(8, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket incomplete = connectToRedis(node);
+        TestSocket socket = connectToRedis(node)) {
+      node.getSite().update("large", Map.of("f", "x".repeat(20_000)));
+      incomplete.send(largeCommand.substring(0, largeCommand.length() - 1));
+      await().until(() -> getBufferedBytes(node) > 1_700_000);
+      socket.send("HGET large f\r\n".repeat(3000) + padding + "HSET k password 1\r\n" + padding);
+      socket.readReplies(500);
+      socket.send("HSET k privacy 1\r\n");
+
+      List<String> replies = socket.readReplies(2500 + 8002);
+      assertThat(replies.get(2500 + 4000)).startsWith("-REFUSED the pipeline");
+      assertThat(replies.getLast()).startsWith("-REFUSED the pipeline");
+      await().until(() -> socket.call("HSET k privacy 1").equals(":1"));
+    }
+  }
+
   /** At half of the budget, each of the other connections would run one command at a time. */
   @Test
   void leavesTheBudgetToOthersWhileALongPipelineWaits() throws Exception {
