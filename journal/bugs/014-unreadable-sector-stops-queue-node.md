@@ -1,8 +1,8 @@
 # 14. One unreadable sector stops a queue node at every start
 
-State: partly fixed
+State: fixed
 
-The journal of 0.2.0 described it, and a model tester showed it on the real programs. This file is about the journal's segments.
+The journal of 0.2.0 described it, and a model tester showed it on the real programs.
 
 **How it showed.** With one bad sector in a segment, three starts in a row ended in `InternalError: a fault occurred in an unsafe memory access operation`.
 
@@ -17,9 +17,11 @@ before an unreadable block. If the error was transient, on any number of nodes, 
 corrupt batch. A node with read errors now copies nothing until enough peers are up to finish, and its reclaimer waits too. Only the second half has a test in the project
 (`freesNoSegmentWhileAReadErrorAwaitsTheCatchUp`); the first was checked with the tester's reproduction.
 
-**What stays.** An unreadable `stamp`, `identity` or `disks` file still stops the node at every start, with no loss. An empty directory replaces it.
-`DiskFaultTest.catchesUpAnUnreadableDiskRegistry` is expected to fail.
+**The small files.** An unreadable `stamp`, `identity` or `disks` file still stopped the node at every start, as a model tester showed with a bad sector in each. The node now counts as `COPIED`, and replaces the file.
+Treating the error like a failed checksum would have been shorter, but that overwrites the file at once: one transient error would then make the node wait for all its peers for good. So it stores
+nothing, and refuses registrations of disks, until enough peers are up to finish. Wrong permissions still stop the node.
 
 **Cost.** 32 MiB of native memory during a scan. A node that has to wait for its peers does not read the sector again until it is restarted.
 
 **Tests.** `LedgerStoreTest.startsWithAnUnreadableBlockAndReplacesItsFile` and `losesNothingToATransientReadErrorAtItsStart`, each for the header, a middle batch and the last one.
+`DiskFaultTest.replacesAnUnreadableFileOnlyOnceItCanCatchUp`, for each small file.

@@ -7,7 +7,7 @@ The simulator and fault checks found these cases. One now has a test. No fix was
 | Case | State |
 | --- | --- |
 | A slow successor leads for 10 minutes ([health](../health.md)) | Open. `SlowSuccessorScenarioTest.successorWithEquallySlowDiskYieldsToTheRecoveredPredecessor` is expected to fail |
-| A resumed queue node is ready before it notices its lost quorum ([placement](../placement.md)) | No test, and not run again |
+| A resumed queue node is ready before it notices its lost quorum ([placement](../placement.md)) | Fixed as [bug 201](201-resumed-queue-node-is-ready.md) |
 | Writes after a takeover get `OVERLOADED` | No test, and not run again |
 | HTTP calls took 5 to 11 s (`prefix-inserts`, seed 21009) | Unexplained. No test, and not run again |
 | A failover can take 2.2 s | No test, and not run again |

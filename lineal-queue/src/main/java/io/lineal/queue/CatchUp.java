@@ -43,6 +43,7 @@ final class CatchUp {
   private volatile ZooKeeperHistory ownHistory = ZooKeeperHistory.EMPTY;
   private volatile QueueMembership membership;
   private boolean hasRenewedDiskId;
+  private boolean hasUnreadableFile;
 
   /** Verifies the node's ZooKeeper files, so it precedes any answer to a peer. */
   CatchUp(
@@ -62,6 +63,11 @@ final class CatchUp {
     initialProgress = store.getProgress();
     if (disks.isDamaged() && directory.getState() == DiskState.ORIGINAL) {
       directory.markCopied();
+    }
+    hasUnreadableFile =
+        directory.isStampUnreadable() || identity.isUnreadable() || disks.isUnreadable();
+    if (hasUnreadableFile) {
+      directory.markUnverified();
     }
     loadOwnHistory();
     bookieId = settings.getAddress().getBookieId();
@@ -124,7 +130,10 @@ final class CatchUp {
       if (!site.equals(getSite()) && mayServe(latest.metadata(), states)) {
         identity.saveSite(site);
       }
-      if (site.equals(getSite())) {
+      if (hasUnreadableFile && mayServe(latest.metadata(), states)) {
+        discardUnreadableFiles();
+      }
+      if (site.equals(getSite()) && !hasUnreadableFile) {
         exchangeDiskIds(peers, latest.metadata());
         states =
             getDiskStates(
@@ -147,6 +156,14 @@ final class CatchUp {
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);
     }
+  }
+
+  /** This waits until the catch-up can end, so that a restart recovers from a transient error. */
+  private void discardUnreadableFiles() throws IOException {
+    directory.invalidateStamp();
+    identity.replaceIfUnreadable();
+    disks.allowOverwrite();
+    hasUnreadableFile = false;
   }
 
   /**

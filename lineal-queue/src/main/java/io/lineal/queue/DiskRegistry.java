@@ -36,6 +36,7 @@ final class DiskRegistry {
   private final Path file;
   private final String ownBookieId;
   private final boolean damaged;
+  private volatile boolean unreadable;
   private Consumer<Map<String, Long>> listener = _ -> {};
   private volatile Map<String, Long> diskIds = Map.of();
 
@@ -46,7 +47,12 @@ final class DiskRegistry {
   }
 
   private boolean tryLoad() throws IOException {
-    byte[] body = MetadataEncoding.removeChecksum(Files.readAllBytes(file));
+    byte[] contents = RecoverableFiles.tryRead(file);
+    if (contents == null) {
+      unreadable = true;
+      return false;
+    }
+    byte[] body = MetadataEncoding.removeChecksum(contents);
     if (body == null) {
       LOG.warn("{} is damaged; it will be copied from other queue nodes", file);
       return false;
@@ -57,7 +63,16 @@ final class DiskRegistry {
 
   /** Returns true if the node has forgotten registrations, because its file was damaged. */
   boolean isDamaged() {
-    return damaged;
+    return damaged && !unreadable;
+  }
+
+  /** Returns true from a read error until {@link #allowOverwrite}. Registrations fail meanwhile. */
+  boolean isUnreadable() {
+    return unreadable;
+  }
+
+  void allowOverwrite() {
+    unreadable = false;
   }
 
   /** Returns the IDs by bookie ID. The result is the same instance until an ID changes. */
@@ -94,6 +109,9 @@ final class DiskRegistry {
   }
 
   private void saveLaterIds(Map<String, Long> reportedIds) throws IOException {
+    if (unreadable) {
+      throw new IOException(file + " is unreadable");
+    }
     Map<String, Long> merged = new HashMap<>(diskIds);
     reportedIds.forEach((bookieId, diskId) -> merged.merge(bookieId, diskId, Math::max));
     if (!merged.equals(diskIds)) {

@@ -33,6 +33,7 @@ final class DiskStamp {
   private final Path file;
   private final List<Path> markers;
   private final List<String> deviceLines;
+  private boolean unreadable;
 
   DiskStamp(Path file, List<Path> markedDirectories, Set<String> deviceIds) {
     deviceLines = deviceIds.stream().map(id -> DEVICE_PREFIX + id).sorted().toList();
@@ -44,13 +45,21 @@ final class DiskStamp {
     if (Files.notExists(file) || markers.stream().anyMatch(Files::notExists)) {
       return DiskState.INCOMPLETE;
     }
-    List<String> lines = Files.readAllLines(file, ISO_8859_1);
+    byte[] contents = RecoverableFiles.tryRead(file);
+    unreadable = contents == null;
+    List<String> lines =
+        contents == null ? List.of() : new String(contents, ISO_8859_1).lines().toList();
     for (Path marker : markers) {
       if (!lines.contains(describeChange(marker)) && !lines.contains(describeBirth(marker))) {
         return DiskState.COPIED;
       }
     }
     return isOnOtherDevice(lines) ? DiskState.COPIED : DiskState.ORIGINAL;
+  }
+
+  /** Returns true if {@link #readState} has returned {@code COPIED} because of a read error. */
+  boolean isUnreadable() {
+    return unreadable;
   }
 
   /** One common disk suffices, because an array or a volume can gain and lose members. */
@@ -66,9 +75,11 @@ final class DiskStamp {
     DurableFiles.sync(file.resolveSibling("."));
   }
 
-  /** Makes {@link #readState} return {@code COPIED}. */
+  /** Makes {@link #readState} return {@code COPIED}, unless it would return {@code INCOMPLETE}. */
   void invalidate() throws IOException {
-    writeLines(List.of());
+    if (!Files.notExists(file)) {
+      writeLines(List.of());
+    }
   }
 
   /** Replaces the markers. The stamp matches after a crash at any step, if it did before. */

@@ -33,6 +33,9 @@ final class EmbeddedZooKeeper implements Closeable {
   /** A leader that is silent for this many ticks is replaced. */
   private static final int SYNC_LIMIT_TICKS = 8;
 
+  static final Duration QUORUM_TIMEOUT =
+      Duration.ofMillis(TICK_MILLIS).multipliedBy(SYNC_LIMIT_TICKS);
+
   private static final int INIT_LIMIT_TICKS = 30;
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int UNLIMITED_CONNECTIONS = 0;

@@ -68,6 +68,21 @@ final class QueueDirectory implements Closeable {
     state = DiskState.INCOMPLETE;
   }
 
+  boolean isStampUnreadable() {
+    return stamp.isUnreadable();
+  }
+
+  /** Counts an original disk as a copy, in this run only until {@link #invalidateStamp}. */
+  void markUnverified() {
+    if (state == DiskState.ORIGINAL) {
+      state = DiskState.COPIED;
+    }
+  }
+
+  void invalidateStamp() throws IOException {
+    stamp.invalidate();
+  }
+
   /** Records a rollback that left the markers unchanged, as a file system snapshot does. */
   void markCopied() throws IOException {
     state = DiskState.COPIED;

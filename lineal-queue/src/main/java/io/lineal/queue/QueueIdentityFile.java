@@ -18,6 +18,7 @@ final class QueueIdentityFile {
   private final Path directory;
   private final Path file;
   private volatile QueueNodeIdentity identity;
+  private boolean unreadable;
 
   /** Refuses a {@code directory} of another cluster, site or node than {@code configured}. */
   QueueIdentityFile(Path directory, QueueNodeIdentity configured) throws IOException {
@@ -30,7 +31,12 @@ final class QueueIdentityFile {
   }
 
   private void loadIdentity() throws IOException {
-    byte[] body = MetadataEncoding.removeChecksum(Files.readAllBytes(file));
+    byte[] contents = RecoverableFiles.tryRead(file);
+    if (contents == null) {
+      unreadable = true;
+      return;
+    }
+    byte[] body = MetadataEncoding.removeChecksum(contents);
     if (body != null) {
       QueueNodeIdentity stored = QueueNodeIdentity.read(ByteStreams.newDataInput(body));
       identity.checkMatch(stored, "data directory " + directory);
@@ -53,8 +59,26 @@ final class QueueIdentityFile {
           "data directory " + directory + " belongs to " + site + "; expected " + identity.site());
     }
     if (identity.site().queueId() == null) {
-      DurableFiles.write(file, MetadataEncoding.appendChecksum(found.encode()));
+      if (!unreadable) {
+        writeIdentity(found);
+      }
       identity = found;
     }
+  }
+
+  /** Returns true from a read error until {@link #replaceIfUnreadable}. Nothing is written then. */
+  boolean isUnreadable() {
+    return unreadable;
+  }
+
+  void replaceIfUnreadable() throws IOException {
+    if (unreadable) {
+      writeIdentity(identity);
+      unreadable = false;
+    }
+  }
+
+  private void writeIdentity(QueueNodeIdentity value) throws IOException {
+    DurableFiles.write(file, MetadataEncoding.appendChecksum(value.encode()));
   }
 }

@@ -29,6 +29,8 @@ public final class QueueNode implements AutoCloseable {
   private final QueueNodeSettings settings;
   private final Closer resources = Closer.create();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final PauseDetector pauses =
+      new PauseDetector(System::nanoTime, EmbeddedZooKeeper.QUORUM_TIMEOUT);
   private final Thread mainThread;
   private volatile @Nullable EmbeddedZooKeeper servingZooKeeper;
 
@@ -78,6 +80,9 @@ public final class QueueNode implements AutoCloseable {
 
   private void runNode(ServerSocket listener, QueueDirectory directory, QueueIdentityFile identity)
       throws IOException, InterruptedException {
+    Thread pauseThread = createThread("queue-pause-detector", this::detectPauses);
+    resources.register(() -> stopThread(pauseThread));
+    pauseThread.start();
     LedgerStore store = resources.register(openStore(directory));
     if (store.hasReadErrors()) {
       directory.markUnreadable();
@@ -111,6 +116,13 @@ public final class QueueNode implements AutoCloseable {
       maintenance.runRound();
       zooKeeper.maintainFiles(round);
       Thread.sleep(MAINTENANCE_INTERVAL);
+    }
+  }
+
+  private void detectPauses() throws InterruptedException {
+    while (!termination.isDone()) {
+      pauses.recordTick();
+      Thread.sleep(PauseDetector.TICK_INTERVAL);
     }
   }
 
@@ -190,7 +202,10 @@ public final class QueueNode implements AutoCloseable {
 
   private boolean isServing() {
     EmbeddedZooKeeper zooKeeper = servingZooKeeper;
-    return zooKeeper != null && zooKeeper.isServing() && !termination.isDone();
+    return zooKeeper != null
+        && zooKeeper.isServing()
+        && !pauses.wasRecentlyPaused()
+        && !termination.isDone();
   }
 
   private Thread createThread(String name, Task task) {

@@ -63,7 +63,11 @@ final class ZooKeeperFiles {
   /** Reads and verifies the files, even while the peer runs. Writes nothing. */
   ZooKeeperHistory loadHistory() throws IOException {
     try {
+      boolean hadHistory = getCheckpoint().currentEpoch() > 0;
       ZooKeeperHistory history = ZooKeeperVerifier.loadHistory(readImage());
+      if (hadHistory && history.dataFiles().isEmpty()) {
+        throw new IOException("the ZooKeeper files in " + dataDirectory + " have been deleted");
+      }
       suspect = false;
       return history;
     } catch (IOException e) {

@@ -14,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** F5 and F8 on three embedded queue nodes whose directories are lost, old, corrupt or full. */
@@ -209,28 +210,36 @@ final class DiskFaultTest {
     ENTRIES.verify(writer, 20);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 14: an unreadable file beside the journal stops the node at every start",
-      withExceptions = AssertionError.class)
-  void catchesUpAnUnreadableDiskRegistry() throws Exception {
-    site.stopNode(0);
-    // Every read of a directory fails.
-    Path file = site.getDirectory(0).resolve("disks");
-    Files.deleteIfExists(file);
-    Files.createDirectory(file);
+  /** Every read of a directory fails, and a rename replaces the link as it would a bad file. */
+  private static void makeUnreadable(Path file) throws IOException {
+    Files.move(file, file.resolveSibling("readable"));
+    Files.createSymbolicLink(file, file.getParent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stamp", "identity", "disks"})
+  void replacesAnUnreadableFileOnlyOnceItCanCatchUp(String fileName) throws IOException {
+    ENTRIES.commit(site.open(client, 0), 10);
+    Path file = site.getDirectory(0).resolve(fileName);
+    await().atMost(TaskQueue.TIMEOUT).until(() -> Files.exists(file));
+    site.stopAll();
+    makeUnreadable(file);
     site.startNode(0);
-    FutureTask<Boolean> termination =
-        new FutureTask<>(
-            () -> {
-              site.getNode(0).awaitTermination();
-              return true;
-            });
-    Thread.ofVirtual().start(termination);
+    site.startNode(2);
+    assertNeverServes(0);
+    assertThat(file).isSymbolicLink();
+    // The error was transient, so the node needs only one peer.
+    site.stopNode(0);
+    Files.move(file.resolveSibling("readable"), file, StandardCopyOption.REPLACE_EXISTING);
+    site.start(0);
+    site.stopNode(0);
 
-    await().atMost(TaskQueue.TIMEOUT).until(() -> termination.isDone() || site.isReady(0));
+    makeUnreadable(file);
+    site.start(0, 1);
 
-    assertThat(termination.isDone()).isFalse();
+    assertThat(file).isRegularFile();
+    site.awaitQuorumOfAll();
+    ENTRIES.verify(site.open(client, 0), 10);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -161,6 +162,19 @@ final class MetadataFaultTest {
     site.stopAll();
     site.start(0, 2);
     commitEpoch();
+  }
+
+  @Test
+  void runningNodeNeverReportsDeletedFilesAsAnEmptyHistory() throws IOException {
+    site.stopAll();
+    ZooKeeperFiles files = new ZooKeeperFiles(site.getDirectory(0).resolve("zookeeper"));
+    files.normalize();
+    for (Path file : MoreFiles.listFiles(getDataDirectory(0))) {
+      Files.delete(file);
+    }
+
+    assertThatThrownBy(files::loadHistory).hasMessageContaining("have been deleted");
+    assertThat(files.isSuspect()).isTrue();
   }
 
   @Test
