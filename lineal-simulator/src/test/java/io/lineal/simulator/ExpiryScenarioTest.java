@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.core.format.LogEntry;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -19,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -188,18 +190,134 @@ class ExpiryScenarioTest extends ScriptedScenario {
     assertThat(RecordFormat.isPresent(reply.record(), 0)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readDeletesNothingAfterAStartOfAllNodesWithClocksThatAreAhead(int site) {
+    startAllNodesAhead();
+
+    Reply reply = readAt(cluster.selectLeader(site), ReadLevel.LATEST);
+
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
       value = "Bug 47: clocks that are all ahead at a start look like a long outage",
       withExceptions = AssertionError.class)
-  void readDeletesNothingAfterAStartOfAllNodesWithClocksThatAreAhead() {
-    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
-    restartNodes(cluster.nodes, YEAR_MILLIS);
+  void updateKeepsOtherFieldsAfterAStartOfAllNodesWithClocksThatAreAhead() {
+    startAllNodesAhead();
+
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
+  }
+
+  @Test
+  void latestReadDeletesARecordThatExpiredDuringAShortOutage() {
+    cluster.nodes.forEach(Node::crash);
+    runSeconds(TTL_SECONDS);
+    cluster.nodes.forEach(Node::start);
     runSeconds(10);
 
-    readAt(cluster.selectLeader(0), ReadLevel.LATEST);
+    assertThat(readAt(cluster.selectLeader(0), ReadLevel.LATEST).getVersion()).isEqualTo(2);
+  }
 
+  @Test
+  void loneMasterWithAClockThatIsAheadKeepsARecordForItsWholeTimeToLive() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    var _ = startAlone(YEAR_MILLIS);
+
+    runSeconds(TTL_SECONDS - 20);
     assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+    runSeconds(30);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACE", "DELETE"})
+  void refusedWriteDeletesNothingAtALoneMasterWithAClockThatIsAhead(Operation operation) {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    Node node = startAlone(YEAR_MILLIS);
+    byte[] fields = operation == Operation.REPLACE ? encodeField("name") : Bytes.EMPTY;
+    List<Reply> replies = new ArrayList<>();
+
+    cluster.replyChecker.submitWrite(
+        node,
+        createWrite(KEY, operation, fields, /* siteCount= */ 2, WriteRequest.AUTOMATIC_MASTER),
+        replies::add);
+    waitUntil(() -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().status()).isEqualTo(Status.UNREACHABLE);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneOfTwoSitesThatStartsBehindItsLogAdoptsTheOthersTime(int wrongSite) {
+    startTwoSites(wrongSite, -YEAR_MILLIS);
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+
+    insertExpiring(OTHER_KEY, 1);
+    runSeconds(TTL_SECONDS / 2);
+    assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isFalse();
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+    runSeconds(TTL_SECONDS / 2);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void siteThatRanAloneWithClocksAheadDoesNotOutvoteTheOther() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    insertExpiring(KEY, 10 * TTL_SECONDS);
+    var _ = cluster.network.isolateSite(2);
+    cluster.getNodes(1).forEach(Node::crash);
+    restartNodes(cluster.getNodes(0), YEAR_MILLIS);
+    runSeconds(TTL_SECONDS);
+    cluster.getNodes(1).forEach(Node::start);
+    runSeconds(15);
+
+    Reply reply = readAt(cluster.selectLeader(1), ReadLevel.LATEST);
+
+    assertThat(RecordFormat.isPresent(reply.record(), 0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 47: of two clocks that are both after the log, either can be the right one",
+      withExceptions = AssertionError.class)
+  void timeToLiveEndsOnTimeIfOneOfTwoSitesStartsAhead() {
+    startTwoSites(/* wrongSite= */ 1, YEAR_MILLIS);
+
+    insertExpiring(KEY, 1);
+    runSeconds(TTL_SECONDS);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void firstWriteGetsTheRightTimeIfOneOfThreeSitesStartsAhead(int wrongSite) {
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    cluster.nodes.forEach(Node::crash);
+    cluster.getNodes(wrongSite).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    cluster.nodes.forEach(Node::start);
+
+    insertExpiring(KEY, TTL_SECONDS);
+
+    assertThat(cluster.timelines.getLatest(KEY).expiryMillis())
+        .isLessThanOrEqualTo(environment.getTrueMillis() + TTL_SECONDS * 1000);
+  }
+
+  @Test
+  void idleLogDropsItsLastChangesAfterTheFeedRetention() {
+    awaitVersion(write(0, KEY, Operation.DELETE, Bytes.EMPTY, WriteRequest.AUTOMATIC_MASTER));
+
+    runSeconds(900);
+
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      assertThat(cluster.getLog(site).getRetainedEntries())
+          .noneMatch(entry -> LogEntry.parse(entry).readChanges().hasNext());
+    }
   }
 
   @Test
@@ -340,6 +458,21 @@ class ExpiryScenarioTest extends ScriptedScenario {
 
     assertThat(reply.status()).isEqualTo(Status.OK);
     assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+  }
+
+  private void startAllNodesAhead() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    restartNodes(cluster.nodes, YEAR_MILLIS);
+    runSeconds(10);
+  }
+
+  /** Restarts sites 0 and 1 together, while site 2 is cut off. */
+  private void startTwoSites(int wrongSite, long errorMillis) {
+    cluster.timelines.expiryChecker.setStepTolerance(2 * YEAR_MILLIS);
+    var _ = cluster.network.isolateSite(2);
+    restartNodes(cluster.getNodes(wrongSite), errorMillis);
+    restartNodes(cluster.getNodes(1 - wrongSite), /* errorMillis= */ 0);
+    runSeconds(10);
   }
 
   private LogEntry appendEntry() {

@@ -242,8 +242,17 @@ final class ReplyChecker {
     return version.number();
   }
 
-  /** E3: the reply is a committed version, which had not expired when the attempt started. */
+  /**
+   * E3: the reply is a committed version, which had not expired when the attempt started. E6: or it
+   * hides one that had expired before that.
+   */
   private long checkLatestRead(Attempt attempt, byte[] record) {
+    if (RecordFormat.isExpiredReply(record)) {
+      Version hidden = timelines.checkHeader(attempt.key, record);
+      timelines.expiryChecker.requireExpired(
+          "hidden too early at LATEST", hidden, attempt.startMillis);
+      return hidden.number();
+    }
     Version version = timelines.checkRecord(attempt.key, record);
     timelines.expiryChecker.requireUnexpired(
         "expired record read at LATEST", version, attempt.startMillis);

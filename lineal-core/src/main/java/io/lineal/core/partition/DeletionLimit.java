@@ -7,10 +7,10 @@ import io.lineal.core.message.ClockReading;
 import java.time.Duration;
 
 /**
- * E6: a time that has passed even if every wall clock is wrong, to within a factor of two. Entries
- * and checkpoints carry it from one process to the next, and it advances only with the uptime. No
- * start can therefore make it jump. After an outage of the whole cluster it lags, for an hour at
- * most once the clock is confirmed.
+ * E6: a time that has passed even if every wall clock is wrong. Entries and checkpoints carry it
+ * from one process to the next, and it advances only with the uptime: up to twice as fast on a
+ * confirmed clock. No start can therefore make it jump. After an outage of the whole cluster it
+ * lags, for an hour at most once the clock is confirmed.
  */
 final class DeletionLimit {
   /** The operator's time to correct clocks that were all ahead at the start. */
@@ -19,6 +19,9 @@ final class DeletionLimit {
   private long lagStartUptimeMillis;
   private long limitMillis = UNKNOWN;
   private long limitUptimeMillis;
+
+  /** True if the limit started at an unconfirmed clock, which no other process may rely on. */
+  private boolean provisional;
 
   boolean isKnown() {
     return limitMillis != UNKNOWN;
@@ -29,6 +32,17 @@ final class DeletionLimit {
     return limitMillis;
   }
 
+  /** Like {@link #getMillis}, but a provisional limit is unknown. */
+  long getStoredMillis() {
+    return provisional ? UNKNOWN : limitMillis;
+  }
+
+  /** Starts the limit of a log that has none. */
+  void startAt(long clockMillis, boolean isConfirmed, long uptimeMillis) {
+    raiseTo(clockMillis, uptimeMillis);
+    provisional = !isConfirmed;
+  }
+
   /** Returns the limit if it advances at {@code rate} times the uptime. It must be known. */
   long extrapolate(long uptimeMillis, int rate) {
     return limitMillis + rate * (uptimeMillis - limitUptimeMillis);
@@ -36,13 +50,15 @@ final class DeletionLimit {
 
   /** Adopts the limit of an earlier process, or of a peer, if that is later. */
   void raiseTo(long millis, long uptimeMillis) {
-    if (millis != UNKNOWN && (!isKnown() || millis > extrapolate(uptimeMillis, /* rate= */ 1))) {
+    if (millis != UNKNOWN
+        && (getStoredMillis() == UNKNOWN || millis > extrapolate(uptimeMillis, /* rate= */ 1))) {
+      provisional = false;
       limitMillis = millis;
       limitUptimeMillis = uptimeMillis;
     }
   }
 
-  /** Advances towards {@code clockMillis}. Only a confirmed clock can hold the limit back. */
+  /** Advances towards {@code clockMillis} if that is confirmed, and otherwise by the uptime. */
   void follow(long clockMillis, boolean isConfirmed, long uptimeMillis) {
     if (!isKnown()) {
       return;
@@ -51,11 +67,15 @@ final class DeletionLimit {
     if (!isConfirmed || clockMillis <= maxMillis) {
       lagStartUptimeMillis = uptimeMillis;
     }
-    long minMillis = isConfirmed ? Long.MIN_VALUE : extrapolate(uptimeMillis, /* rate= */ 1);
-    limitMillis =
-        uptimeMillis - lagStartUptimeMillis > MAX_LAG_DURATION_MILLIS
-            ? clockMillis
-            : Math.clamp(clockMillis, minMillis, maxMillis);
+    if (isConfirmed) {
+      provisional = false;
+      limitMillis =
+          uptimeMillis - lagStartUptimeMillis > MAX_LAG_DURATION_MILLIS
+              ? clockMillis
+              : Math.min(clockMillis, maxMillis);
+    } else {
+      limitMillis = extrapolate(uptimeMillis, /* rate= */ 1);
+    }
     limitUptimeMillis = uptimeMillis;
   }
 }

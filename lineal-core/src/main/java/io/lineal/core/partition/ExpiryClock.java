@@ -29,6 +29,12 @@ public final class ExpiryClock {
   /** How long a majority of wall clocks waits for a peer that may have a confirmed clock. */
   private static final long PEER_WAIT_MILLIS = Duration.ofSeconds(5).toMillis();
 
+  /** A clock this far behind the deletion limit is wrong, even after days of drift in the limit. */
+  private static final long MAX_BEHIND_LIMIT_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** An ordinary restart leaves the deletion limit no further behind the clock than this. */
+  private static final long MAX_RESTART_LAG_MILLIS = Duration.ofMinutes(5).toMillis();
+
   private final Scheduler scheduler;
   private final long startNanos;
   private final long startWallMillis;
@@ -80,10 +86,11 @@ public final class ExpiryClock {
    */
   public long getDeletionLimitMillis() {
     if (!deletionLimit.isKnown() && (confirmed || getUptimeMillis() >= PEER_WAIT_MILLIS)) {
-      deletionLimit.raiseTo(getEarliestMillis(), getUptimeMillis());
+      deletionLimit.startAt(getEarliestMillis(), confirmed, getUptimeMillis());
     }
+    int rate = confirmed ? MAX_RATE : 1;
     return deletionLimit.isKnown()
-        ? limitStep(getEarliestMillis(), deletionLimit.extrapolate(getUptimeMillis(), MAX_RATE))
+        ? limitStep(getEarliestMillis(), deletionLimit.extrapolate(getUptimeMillis(), rate))
         : UNKNOWN;
   }
 
@@ -93,6 +100,20 @@ public final class ExpiryClock {
    */
   public boolean mayDeleteOnRequest(long expiryMillis) {
     return confirmed || expiryMillis > startWallMillis || expiryMillis <= getDeletionLimitMillis();
+  }
+
+  /**
+   * E6: returns true if a read is to hide a record with {@code expiryMillis}, and not delete it.
+   * The record has expired only if the cluster was down for long, and clocks that are all ahead
+   * give the same impression.
+   */
+  public boolean keepsRecordOnRead(long expiryMillis) {
+    long nowMillis = getEarliestMillis();
+    long limitMillis = getDeletionLimitMillis();
+    return confirmed
+        && nowMillis - limitMillis > MAX_RESTART_LAG_MILLIS
+        && expiryMillis > limitMillis
+        && expiryMillis <= nowMillis - getUptimeMillis();
   }
 
   /**
@@ -107,7 +128,7 @@ public final class ExpiryClock {
 
   /** Returns the deletion limit for an entry or a checkpoint. */
   public long getStoredLimitMillis() {
-    return deletionLimit.getMillis();
+    return deletionLimit.getStoredMillis();
   }
 
   /** Takes the result of {@link #getStoredLimitMillis} of another process. */
@@ -164,7 +185,10 @@ public final class ExpiryClock {
     }
   }
 
-  /** Confirms a time on which most sites agree, or most replicas if there is only one site. */
+  /**
+   * Confirms a time on which most sites agree, or most replicas if there is only one site. Of two
+   * medians, it confirms the upper if the log shows that the lower is wrong.
+   */
   public void confirmByMajority(int otherSiteCount, int localPeerCount) {
     long uptimeMillis = getUptimeMillis();
     if (confirmed
@@ -179,7 +203,14 @@ public final class ExpiryClock {
             + (PeerClocks.mayAgree(medianMillis, scheduler.getExpiryWallMillis()) ? 1 : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
       confirmTime(medianMillis);
+    } else if (isBehindLimit(medianMillis) && !isBehindLimit(computeUpperMedian())) {
+      confirmTime(computeUpperMedian());
     }
+  }
+
+  private boolean isBehindLimit(long millis) {
+    return getStoredLimitMillis() != UNKNOWN
+        && millis < getStoredLimitMillis() - MAX_BEHIND_LIMIT_MILLIS;
   }
 
   private void confirmTime(long millis) {

@@ -242,12 +242,27 @@ final class LogTrimmer {
         entries -> {
           searching = false;
           searchedBounds = bounds;
-          trimmedBytes = LogEntry.parse(entries.getFirst()).loggedBytes();
+          LogEntry entry = LogEntry.parse(entries.getFirst());
+          trimmedBytes = entry.loggedBytes();
           if (!closed) {
             log.trim(position);
+            releaseLastEntry(bounds, position, entry);
           }
         },
         this::handleFailure);
+  }
+
+  /**
+   * A log keeps its last entry, whose changes can include an overwritten value. A barrier lets an
+   * idle log trim it after the next checkpoint.
+   */
+  private void releaseLastEntry(Bounds bounds, long position, LogEntry entry) {
+    if (position == replica.state().getPosition()
+        && commitLog.isIdle()
+        && entry.readChanges().hasNext()
+        && !isKept(bounds, position, entry)) {
+      commitLog.addBarrier(() -> {});
+    }
   }
 
   private void handleFailure(Exception cause) {

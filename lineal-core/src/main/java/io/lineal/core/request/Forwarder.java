@@ -296,10 +296,11 @@ final class Forwarder {
 
   /** Ends {@code call} with a failure or, for a {@code LATEST} read, with this site's record. */
   private void answerCall(Call call, ForwardReply reply) {
-    // G7: this site may still have a record of a key that its master has purged.
+    // This site may still have a record that its master has purged (G7) or hidden (E6).
     if (reply.status() == Status.OK
         && !isRelay(call)
-        && RecordFormat.getVersion(reply.record(), 0) > 0) {
+        && RecordFormat.getVersion(reply.record(), 0) > 0
+        && !RecordFormat.isExpiredReply(reply.record())) {
       call.confirmByRemoteMaster(RecordFormat.getVersion(reply.record(), 0));
       calls.route(call);
     } else {

@@ -59,8 +59,14 @@ final class RecordExpirer {
     deleteIfExpired(call.getKey(), discardsRecord(call) ? _ -> true : clock::mayDeleteOnRequest);
   }
 
+  /** E6: returns true if a {@code LATEST} read is to hide the expired record at {@code handle}. */
+  boolean keepsRecordOnRead(long handle) {
+    return clock.keepsRecordOnRead(
+        RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0));
+  }
+
   /** E6: returns true if {@code call} has the same effect whether or not its record has expired. */
-  private static boolean discardsRecord(Call call) {
+  static boolean discardsRecord(Call call) {
     return call.request instanceof WriteRequest write
         && (write.operation() == Operation.REPLACE || write.operation() == Operation.DELETE)
         && write.condition() == WriteRequest.UNCONDITIONAL

@@ -328,7 +328,12 @@ public final class Router {
     if (call.getProgress() == Confirmation.NONE) {
       calls.awaitBarrier(call);
     } else if (records.isExpired(handle)) {
-      expirer.awaitDelete(call);
+      if (hasVersion && expirer.keepsRecordOnRead(handle)) {
+        calls.replyWithHeader(
+            call, Status.OK, RecordFormat.createExpired(records.peekHeader(handle)));
+      } else {
+        expirer.awaitDelete(call);
+      }
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
     } else if (!mayHavePurgedVersion(handle)) {

@@ -134,7 +134,11 @@ final class Sequencer {
       return;
     }
     if (followsExpiry(call, handle, pending)) {
-      expirer.awaitDelete(call);
+      // E6: if the clock is wrong, the delete must not be the only effect of a refused write.
+      if (!RecordExpirer.discardsRecord(call)
+          || !refuseWrite(call, write, /* usesKeyRate= */ false)) {
+        expirer.awaitDelete(call);
+      }
       return;
     }
     byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
@@ -273,6 +277,17 @@ final class Sequencer {
 
   private void admitWrite(
       Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
+    if (!refuseWrite(call, write, /* usesKeyRate= */ true)) {
+      orderWrite(call, write, previous, effect, lacksValues);
+    }
+  }
+
+  /**
+   * Fails {@code call}, and returns true, if {@code write} cannot be ordered now.
+   *
+   * @param usesKeyRate true if the write counts towards the limit of a hot key
+   */
+  private boolean refuseWrite(Call call, WriteRequest write, boolean usesKeyRate) {
     boolean movesExplicitly = movesExplicitly(write);
     if (runtime.isExpired(write.deadlineNanos())) {
       // Test the deadline again: during a pause since the router's test, the ID of an earlier
@@ -285,7 +300,7 @@ final class Sequencer {
       // W7: the write was forwarded, or arrived before the restore's start or end was logged.
       calls.fail(call, write.isRestore() ? Status.INVALID : Status.RESTORING);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
-        || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
+        || (usesKeyRate && !movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
     } else if (replication.getLogBytes() >= runtime.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
@@ -294,8 +309,9 @@ final class Sequencer {
     } else if (movesExplicitly && !canMoveTo(write.masterSite())) {
       calls.failUnreachable(call, SiteSet.EMPTY.with(write.masterSite()));
     } else {
-      orderWrite(call, write, previous, effect, lacksValues);
+      return false;
     }
+    return true;
   }
 
   private boolean isRestoring() {
