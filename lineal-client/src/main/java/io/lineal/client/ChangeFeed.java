@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.OutageTimer;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.Status;
@@ -21,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The committed writes of all sites, in version order per key. It is for one thread, and holds
@@ -56,7 +56,7 @@ public final class ChangeFeed {
     byte[] position;
     long watermarkMillis;
     long dueNanos = System.nanoTime();
-    @Nullable Long firstFailureNanos;
+    final OutageTimer outage = new OutageTimer();
 
     Partition(int index, byte[] position) {
       this.index = index;
@@ -223,7 +223,7 @@ public final class ChangeFeed {
     if (page.watermarkMillis() != 0) {
       partition.watermarkMillis = page.watermarkMillis();
     }
-    partition.firstFailureNanos = null;
+    partition.outage.reset();
     schedulePull(partition, idle ? POLL_INTERVAL_NANOS : 0);
     startDuePulls(); // The servers work while the caller does.
     return new ChangeBatch(partition.index, page);
@@ -238,10 +238,8 @@ public final class ChangeFeed {
     if (status != Status.OVERLOADED && status != Status.DEADLINE_EXCEEDED) {
       throw refusal;
     }
-    if (partition.firstFailureNanos == null) {
-      partition.firstFailureNanos = System.nanoTime();
-    } else if (System.nanoTime() - partition.firstFailureNanos > MAX_OUTAGE.toNanos()) {
-      partition.firstFailureNanos = null;
+    if (partition.outage.addFailure(System.nanoTime()).compareTo(MAX_OUTAGE) > 0) {
+      partition.outage.reset();
       throw new RefusedException(
           status,
           String.format(
