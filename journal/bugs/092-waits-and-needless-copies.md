@@ -7,7 +7,7 @@ The journal and the manual list these cases. One now has a test. No fix was atte
 | Case | State |
 | --- | --- |
 | A short loss of the origin starts a whole copy ([pacing](../catch-up-pacing.md)) | Open. `OriginOutageScenarioTest.twoSecondCutFromTheOriginStartsNoCopy` is expected to fail |
-| Four skips of a feed fail a backup | No test, and not run again |
+| Four skips of a feed fail a backup | Fixed. Skips count only while the partition neither catches up nor gets further in a snapshot (`SkipCounterTest`). A backup that is slower than the writes still fails, because it would never end |
 | Four queue nodes, split two and two, stop some logs ([fault check](../fault-check.md)) | No test, and not run again |
 | Beyond 1,024 repairs, damage waits until it is read or cleaned ([store review](../store-review.md)) | From reading. `RecordRepairer` still has that limit. No test |
 | Two sites that replace all their storage nodes during a cut never meet again ([placement](../placement.md)) | No test, and not run here |

@@ -13,9 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +24,6 @@ public final class Backup {
 
   /** Times are in whole milliseconds, and a range must end after its snapshot. */
   private static final Duration CLOCK_TICK_WAIT = Duration.ofMillis(2);
-
-  private static final int MAX_SKIP_COUNT = 3;
 
   private final LinealClient client;
   private final BackupDirectory directory;
@@ -140,9 +136,9 @@ public final class Backup {
             : FeedPosition.parse(previous.endPosition());
     ChangeFeed feed = ChangeFeed.openForBackup(client, position);
     TimeRange range = new TimeRange(partitionCount, previous);
-    int[] skipCounts = new int[partitionCount];
+    SkipCounter skips = new SkipCounter(partitionCount);
     try (IncrementWriter writer = new IncrementWriter(target, partitionCount)) {
-      BoundedFeed bounded = copyEvents(feed, writer, range, skipCounts);
+      BoundedFeed bounded = copyEvents(feed, writer, range, skips);
       List<String> missingSites =
           bounded.listMissingSites().stream().map(client::getSiteName).toList();
       if (bounded.isInSnapshot()) {
@@ -172,7 +168,7 @@ public final class Backup {
               range.getEndMillis(),
               writer.getEventCount(),
               writer.getByteCount(),
-              (int) Arrays.stream(skipCounts).filter(count -> count > 0).count(),
+              skips.getSkippedPartitionCount(),
               missingSites);
       return new Result(writer.commit(manifest), restartCause, range.hasClockStep());
     }
@@ -180,13 +176,13 @@ public final class Backup {
 
   /** Copies every write before the start, and then those that were made during a snapshot. */
   private BoundedFeed copyEvents(
-      ChangeFeed feed, IncrementWriter writer, TimeRange range, int[] skipCounts)
+      ChangeFeed feed, IncrementWriter writer, TimeRange range, SkipCounter skips)
       throws IOException, InterruptedException {
     while (true) {
       BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
       boolean hadSnapshot = false;
       for (ChangeBatch batch = bounded.nextBatch(); batch != null; batch = bounded.nextBatch()) {
-        countSkip(batch, skipCounts);
+        skips.addBatch(batch);
         writer.writeEntries(batch.partition(), batch.page().entries());
         hadSnapshot |= range.addPage(batch.partition(), batch.page());
         onProgress.accept(writer.getEventCount());
@@ -195,17 +191,6 @@ public final class Backup {
         return bounded;
       }
       Thread.sleep(CLOCK_TICK_WAIT);
-    }
-  }
-
-  static void countSkip(ChangeBatch batch, int[] skipCounts) throws IOException {
-    if (batch.hasSkipped() && ++skipCounts[batch.partition()] > MAX_SKIP_COUNT) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "the logs of partition %d were trimmed faster than the backup read them, %d times; raise queue.retention_size",
-              batch.partition(),
-              skipCounts[batch.partition()]));
     }
   }
 }

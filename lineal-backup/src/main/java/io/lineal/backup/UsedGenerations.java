@@ -75,7 +75,7 @@ final class UsedGenerations {
         if (!Files.isSameFile(candidate, root)) {
           usages.add(readUsage(new BackupDirectory(candidate.normalize()), -1));
         }
-      } catch (IOException _) {
+      } catch (IOException | IllegalArgumentException _) {
         // A neighbor may be another user's, or no backup at all, and must not prevent a restore.
       }
     }
@@ -89,7 +89,11 @@ final class UsedGenerations {
     for (int restored : directory.listRestoredGenerations()) {
       if (restored != ignoredGeneration) {
         generation = Math.max(generation, restored);
-        RestoreNote.readClusterId(directory.getRestoreFile(restored)).ifPresent(clusterIds::add);
+        try {
+          RestoreNote.readClusterId(directory.getRestoreFile(restored)).ifPresent(clusterIds::add);
+        } catch (IOException _) {
+          // The name of an unreadable note, such as another user's, still shows its generation.
+        }
       }
     }
     for (Increment increment : directory.readIntactManifests()) {

@@ -45,6 +45,15 @@ class UsedGenerationsTest {
   }
 
   @Test
+  void countsANeighborWhoseNoteIsUnreadable() throws IOException {
+    Path backup = writeBackup("backups/week-01", ORIGINAL_CLUSTER, 0);
+    Path neighbor = writeBackup("backups/week-02", ORIGINAL_CLUSTER, 0);
+    Files.createDirectory(new BackupDirectory(neighbor).getRestoreFile(1));
+
+    assertThatThrownBy(() -> checkUnused(backup, 1)).hasMessageContaining("restore.generation=2");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Bug 58: a restore cannot know of one from a directory elsewhere",
       withExceptions = AssertionError.class)
