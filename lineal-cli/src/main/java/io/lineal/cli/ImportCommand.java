@@ -87,14 +87,16 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
 
   @Override
   int runWith(LinealClient client) throws IOException {
+    SiteReport report = new SiteAdmin(client).fetchReport();
     int defaultSite =
         masterSite == null
-            ? selectDefaultSite(client)
+            ? selectDefaultSite(client, report)
             : SiteNames.findSite(client.getSiteNames(), masterSite);
     BulkImporter importer =
         new BulkImporter(
             client,
-            new BulkImporter.Settings(defaultSite, startLine, maxRejectedCount, overwrite),
+            new BulkImporter.Settings(
+                defaultSite, startLine, maxRejectedCount, overwrite, report.formerSiteIds()),
             this);
     boolean complete;
     try (InputStream input =
@@ -122,8 +124,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   /** A drained site takes no records, so the cluster chooses their master as for any insert. */
-  private static int selectDefaultSite(LinealClient client) throws IOException {
-    SiteReport report = new SiteAdmin(client).fetchReport();
+  private static int selectDefaultSite(LinealClient client, SiteReport report) {
     return Stream.of(SiteReport.State.DRAINING, SiteReport.State.DRAINED, SiteReport.State.LEAVING)
             .anyMatch(report::hasPartitionIn)
         ? WriteRequest.AUTOMATIC_MASTER

@@ -90,7 +90,9 @@ public final class BulkExporter {
   private long writeFile(Path file, boolean resume) throws IOException {
     Path partialFile = Path.of(file + ".partial");
     Path checkpointFile = Path.of(file + ".checkpoint");
-    if (!resume) {
+    // The CSV rows of 0.1.0 lack a column, so they are exported again.
+    if (!resume
+        || formatter.isHeaderWithoutExpiry(readCheckpoint(checkpointFile, partialFile).header())) {
       byte[] header = formatter.formatHeader();
       Files.deleteIfExists(checkpointFile);
       replaceFile(partialFile, header);
@@ -175,7 +177,8 @@ public final class BulkExporter {
     Checkpoint checkpoint = JSON.readValue(file.toFile(), Checkpoint.class);
     if (checkpoint.formatVersion() != CHECKPOINT_FORMAT_VERSION
         || checkpoint.clusterId() != client.awaitClusterId()
-        || !Arrays.equals(checkpoint.header(), formatter.formatHeader())) {
+        || !(Arrays.equals(checkpoint.header(), formatter.formatHeader())
+            || formatter.isHeaderWithoutExpiry(checkpoint.header()))) {
       throw new IOException(file + " is of another version, cluster, format or list of fields");
     }
     if (checkpoint.partial() && !partial) {

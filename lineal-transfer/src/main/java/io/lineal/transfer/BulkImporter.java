@@ -3,13 +3,18 @@ package io.lineal.transfer;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.WriteRequest;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inserts rows through a window of concurrent writes. Each write is conditional, so an import
- * neither undoes a client's write nor revives a deleted record, and repeating it is harmless.
+ * neither undoes a client's write nor revives a deleted record that has not been purged.
  */
 public final class BulkImporter {
   /**
@@ -20,9 +25,14 @@ public final class BulkImporter {
    * @param startLine rows that start before this line are ignored
    * @param maxRejectedCount the import stops once more rows than this are invalid
    * @param overwrite true to replace records that only imports have written
+   * @param formerSites the sites that were removed or taken over, which an older export can name
    */
   public record Settings(
-      int defaultMasterSite, long startLine, long maxRejectedCount, boolean overwrite) {}
+      int defaultMasterSite,
+      long startLine,
+      long maxRejectedCount,
+      boolean overwrite,
+      List<Integer> formerSites) {}
 
   /**
    * The rows processed so far.
@@ -47,6 +57,7 @@ public final class BulkImporter {
   private final Settings settings;
   private final Listener listener;
   private final WriteWindow window;
+  private final Set<String> reportedSiteNames = new HashSet<>();
   private long importedCount;
   private long skippedCount;
   private long rejectedCount;
@@ -104,11 +115,7 @@ public final class BulkImporter {
   private void submitRow(Row row, long lineNumber) throws IOException {
     Key key = row.decodeKey();
     byte[] fields = row.encodeFields();
-    String siteName = row.masterSite();
-    int masterSite =
-        siteName == null
-            ? settings.defaultMasterSite()
-            : SiteNames.findSite(client.getSiteNames(), siteName);
+    int masterSite = selectMasterSite(row.masterSite(), lineNumber);
     Write write =
         Write.replace(fields).withExpiryTime(row.expiryTime()).ifImportable(settings.overwrite());
     window.submit(
@@ -116,6 +123,31 @@ public final class BulkImporter {
         masterSite == WriteRequest.AUTOMATIC_MASTER ? write : write.withMasterSite(masterSite),
         fields.length,
         lineNumber);
+  }
+
+  /** A removed site has no name any more, so any unknown name may be that of a former site. */
+  private int selectMasterSite(@Nullable String siteName, long lineNumber) {
+    if (siteName == null) {
+      return settings.defaultMasterSite();
+    }
+    List<String> names = client.getSiteNames();
+    try {
+      int site = SiteNames.findSite(names, siteName);
+      if (!settings.formerSites().contains(site)) {
+        return site;
+      }
+    } catch (IllegalArgumentException e) {
+      if (settings.formerSites().stream().allMatch(site -> SiteNames.hasSite(names, site))) {
+        throw e;
+      }
+    }
+    if (reportedSiteNames.size() < Limits.MAX_SITE_COUNT && reportedSiteNames.add(siteName)) {
+      listener.onWarning(
+          lineNumber,
+          "site '%s' is not an active site of the cluster; its rows get the default home site"
+              .formatted(siteName));
+    }
+    return settings.defaultMasterSite();
   }
 
   private void rejectRow(long lineNumber, String cause) throws IOException {

@@ -9,6 +9,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -54,6 +55,14 @@ public final class CsvFormatter implements RowFormatter {
         Stream.of(LEADING_COLUMNS, fieldNames, List.of(Row.EXPIRY_TIME))
             .flatMap(List::stream)
             .toArray());
+  }
+
+  @Override
+  public boolean isHeaderWithoutExpiry(byte[] header) throws IOException {
+    return Arrays.equals(
+        header,
+        writer.writeValueAsBytes(
+            Stream.concat(LEADING_COLUMNS.stream(), fieldNames.stream()).toArray()));
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.lineal.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.RefusedException;
+import io.lineal.protocol.ScanPosition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +45,33 @@ final class BulkExporterTest {
     assertThat(createExporter("photo").exportToFile(file, true)).isEqualTo(30);
     assertThat(Arrays.mismatch(Files.readAllBytes(file), expected.toByteArray())).isEqualTo(-1);
     assertThat(directory.toFile().list()).containsExactly("users.csv");
+  }
+
+  @Test
+  void resumeCompletesACsvExportWithoutAnExpiryColumn() throws IOException {
+    client.replace("user", Map.of("name", "Ada"));
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    createExporter("name").exportToStream(expected);
+    Path file = directory.resolve("users.csv");
+    byte[] header = "key,master_site,lineal_encoding,name\n".getBytes(UTF_8);
+    Files.write(directory.resolve("users.csv.partial"), header);
+    new ObjectMapper()
+        .writeValue(
+            directory.resolve("users.csv.checkpoint").toFile(),
+            new BulkExporter.Checkpoint(
+                2,
+                client.awaitClusterId(),
+                header,
+                false,
+                header.length,
+                0,
+                ScanPosition.atSlot(0)));
+
+    assertThatThrownBy(() -> createExporter("photo").exportToFile(file, true))
+        .hasMessageContaining("list of fields");
+    assertThat(createExporter("name").exportToFile(file, true)).isOne();
+
+    assertThat(file).hasBinaryContent(expected.toByteArray());
   }
 
   @ParameterizedTest

@@ -12,18 +12,21 @@ import io.lineal.transfer.CsvDialect.Quotes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BulkImporterTest implements BulkImporter.Listener {
   private final InMemoryClient client = new InMemoryClient();
   private final Map<Long, String> rejections = new TreeMap<>();
   private final Map<Long, String> warnings = new TreeMap<>();
+  private List<Integer> formerSites = List.of();
 
   @Override
   public void onRejectedRow(long lineNumber, String cause) {
@@ -278,6 +281,20 @@ final class BulkImporterTest implements BulkImporter.Listener {
     assertThat(client.get("a").isPresent()).isFalse();
   }
 
+  /** A removed site has no name any more, and one that was taken over still has. */
+  @ParameterizedTest
+  @CsvSource({"north, 2", "east, 1"})
+  void rowsOfAFormerSiteGetTheDefaultSiteAndOneWarning(String name, int site) throws IOException {
+    formerSites = List.of(site);
+
+    BulkImporter.Progress progress =
+        importText("key,master_site,name\na," + name + ",1\nb," + name + ",2\n", 1);
+
+    assertThat(progress.importedCount()).isEqualTo(2);
+    assertThat(client.get("b").getMasterSite()).isZero();
+    assertThat(warnings).containsOnlyKeys(2L);
+  }
+
   @Test
   void refusedWriteIsRetried() throws IOException {
     client.refuseNextWrites(2);
@@ -316,7 +333,9 @@ final class BulkImporterTest implements BulkImporter.Listener {
   private BulkImporter.Progress importRows(RowReader reader, long startLine) throws IOException {
     BulkImporter importer =
         new BulkImporter(
-            client, new BulkImporter.Settings(0, startLine, 100, /* overwrite= */ false), this);
+            client,
+            new BulkImporter.Settings(0, startLine, 100, /* overwrite= */ false, formerSites),
+            this);
     importer.importRows(reader);
     return importer.getProgress();
   }
