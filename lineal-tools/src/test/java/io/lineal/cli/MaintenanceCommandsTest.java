@@ -80,10 +80,8 @@ final class MaintenanceCommandsTest {
 
     assertThat(runVerify().output()).contains("Differs: user:1", "FAILED").doesNotContain("secre");
 
-    // A node keeps its replica if no standby takes over in time, as on a busy machine.
-    Awaitility.await()
-        .atMost(LocalCluster.START_TIMEOUT)
-        .untilAsserted(() -> runVerify("--repair", "--metrics-file", metricsFile).assertSuccess());
+    cluster.waitUntilRestartable(NODE, LocalCluster.START_TIMEOUT);
+    runVerify("--repair", "--metrics-file", metricsFile).assertSuccess();
     assertThat(metricsFile).content().contains("lineal_verify_differing_keys{partition=\"0\"} 0");
   }
 

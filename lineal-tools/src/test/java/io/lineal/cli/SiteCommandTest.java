@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport.State;
 import io.lineal.backup.RestorePoint;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
@@ -63,11 +63,7 @@ class SiteCommandTest extends SiteLossFixture {
     secured.runCommand("site", "drain").assertFailure(2, "--site");
     Path tokenFile = cluster.getDirectory().resolve("writer.token");
     Files.writeString(tokenFile, secured.addIdentity("writer", "--rights", "read,write"));
-    repeatCommand(
-        result -> result.assertFailure(1, "lacks the admin right"),
-        "drain",
-        "--token-file",
-        tokenFile);
+    runAtWest("drain", "--token-file", tokenFile).assertFailure(1, "lacks the admin right");
     awaitIgnoringRefusals()
         .untilAsserted(
             () ->
@@ -78,7 +74,7 @@ class SiteCommandTest extends SiteLossFixture {
   private void checkDrain(LinealClient east) throws IOException {
     writeUntilAcknowledged(east, KEY, WRITE.withMasterSite(WEST));
 
-    JsonNode report = repeatCommand(CommandResult::assertSuccess, "drain").parseJson();
+    JsonNode report = runAtWest("drain").parseJson();
 
     assertThat(report.findValuesAsText("state")).containsOnly("DRAINED");
     assertThat(report.findValuesAsText("insert_site")).containsOnly("us-east");
@@ -93,7 +89,8 @@ class SiteCommandTest extends SiteLossFixture {
                 .output())
         .contains("restorable from");
     startWest();
-    repeatCommand(CommandResult::assertSuccess, "undrain");
+    waitUntilWestIs(State.DRAINED);
+    runAtWest("undrain").assertSuccess();
   }
 
   private void checkRebuild(LinealClient east) throws IOException {
@@ -106,9 +103,10 @@ class SiteCommandTest extends SiteLossFixture {
     }
     cluster.startNode(getStorageNode(EAST).name());
     startWest();
-    repeatCommand(result -> assertThat(result.output()).contains("LOST"), "status");
+    waitUntilWestIs(State.LOST);
+    assertThat(runAtWest("status").output()).contains("LOST");
 
-    JsonNode report = repeatCommand(CommandResult::assertSuccess, "rebuild").parseJson();
+    JsonNode report = runAtWest("rebuild").parseJson();
 
     assertThat(report.findValuesAsText("state")).containsOnly("SERVING");
     assertThat(report.findValues("losses")).map(JsonNode::size).containsOnly(1);
@@ -172,28 +170,31 @@ class SiteCommandTest extends SiteLossFixture {
       Files.move(getOldDirectory(node), node.dataDirectory());
     }
     startWest();
+    waitUntilWestIs(State.RETIRED);
 
-    repeatCommand(result -> result.assertFailure(1, "from before its last rebuild"), "rebuild");
+    runAtWest("rebuild").assertFailure(1, "from before its last rebuild");
   }
 
-  /** Runs a command until {@code check} passes, because a starting site refuses connections. */
-  private CommandResult repeatCommand(Consumer<CommandResult> check, Object... arguments) {
-    Object[] command =
+  /** A starting site refuses connections, and then has no leaders. */
+  private void waitUntilWestIs(State expected) {
+    awaitIgnoringRefusals()
+        .until(
+            () -> {
+              try (LinealClient west = secured.createBuilder(secured.readAdminToken()).connect()) {
+                return new SiteAdmin(west).fetchReport().partitions();
+              }
+            },
+            partitions -> partitions.stream().allMatch(partition -> partition.state() == expected));
+  }
+
+  private CommandResult runAtWest(Object... arguments) {
+    return secured.runCommand(
         Stream.of(
                 Stream.of("site"),
                 Stream.of(arguments),
                 Stream.of("--site", "us-west", "--timeout", "10s", "--json"))
             .flatMap(words -> words)
-            .toArray();
-    return awaitIgnoringRefusals()
-        .ignoreExceptionsInstanceOf(AssertionError.class)
-        .until(
-            () -> {
-              CommandResult result = secured.runCommand(command);
-              check.accept(result);
-              return result;
-            },
-            Objects::nonNull);
+            .toArray());
   }
 
   private static WriteResult writeUntilAcknowledged(LinealClient client, String key, Write write) {

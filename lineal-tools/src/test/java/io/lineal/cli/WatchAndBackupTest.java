@@ -66,11 +66,11 @@ final class WatchAndBackupTest {
     } finally {
       first.destroyForcibly().waitFor();
     }
-    runUntilSuccess(cluster, "set", "watched", "a=1", "b=2", "--if-absent");
-    runUntilSuccess(cluster, "set", "watched", "c=3", "--remove", "a", "--if-version", 1);
-    runUntilSuccess(cluster, "delete", "watched");
+    runWhenReachable(cluster, "set", "watched", "a=1", "b=2", "--if-absent");
+    runWhenReachable(cluster, "set", "watched", "c=3", "--remove", "a", "--if-version", 1);
+    runWhenReachable(cluster, "delete", "watched");
     for (int index = 0; index < 12; index++) {
-      runUntilSuccess(cluster, "set", "{watched}" + index, "filler=" + "x".repeat(100_000));
+      runWhenReachable(cluster, "set", "{watched}" + index, "filler=" + "x".repeat(100_000));
     }
 
     Files.writeString(directory.resolve("second"), PARTIAL_LINE);
@@ -106,19 +106,19 @@ final class WatchAndBackupTest {
   @Test
   void restoreHasTheRecordsOfItsTimeAndReusesNoVersion() throws IOException {
     Path backup = directory.resolve("backup");
-    runUntilSuccess(cluster, "set", "user", "name=Ada");
-    runUntilSuccess(cluster, "set", "erased", "name=Eve");
-    runUntilSuccess(cluster, "delete", "erased");
-    runUntilSuccess(cluster, "backup", backup);
-    runUntilSuccess(cluster, "set", "user", "email=ada@example.com", "--site", "us-east");
+    runWhenReachable(cluster, "set", "user", "name=Ada");
+    runWhenReachable(cluster, "set", "erased", "name=Eve");
+    runWhenReachable(cluster, "delete", "erased");
+    runWhenReachable(cluster, "backup", backup);
+    runWhenReachable(cluster, "set", "user", "email=ada@example.com", "--site", "us-east");
     JsonNode before =
-        runUntilSuccess(cluster, "get", "user", "--consistency", "latest").parseJson();
+        runWhenReachable(cluster, "get", "user", "--consistency", "latest").parseJson();
     Instant time = Instant.now();
     await().until(() -> Instant.now().isAfter(time.plusMillis(1)));
-    runUntilSuccess(cluster, "delete", "user");
-    runUntilSuccess(cluster, "set", "later", "name=Bob");
+    runWhenReachable(cluster, "delete", "user");
+    runWhenReachable(cluster, "set", "later", "name=Bob");
     assertThat(
-            runUntilSuccess(cluster, "backup", backup, "--site", "us-east")
+            runWhenReachable(cluster, "backup", backup, "--site", "us-east")
                 .parseJson()
                 .path("full")
                 .asBoolean())
@@ -131,8 +131,8 @@ final class WatchAndBackupTest {
       Path marker = Files.writeString(backup.resolve("restored-into-generation-1"), "");
       runAt(restored, "restore", backup).assertFailure(1, "restore.generation=2");
       Files.delete(marker);
-      runUntilSuccess(restored, "set", "user", "name=Smoke", "--if-version", 0);
-      runUntilSuccess(restored, "delete", "user");
+      runWhenReachable(restored, "set", "user", "name=Smoke", "--if-version", 0);
+      runWhenReachable(restored, "delete", "user");
       runAt(restored, "restore", backup, "--time", time).assertSuccess();
       checkRestoredRecords(restored, before);
       runAt(restored, "restore", backup, "--time", time, "--resume")
@@ -153,7 +153,7 @@ final class WatchAndBackupTest {
   @Test
   void backupEndsAtAPositionAlthoughThePreviousOneWasDatedAnHourAhead() throws IOException {
     Path backup = directory.resolve("backup");
-    runUntilSuccess(cluster, "backup", backup);
+    runWhenReachable(cluster, "backup", backup);
     advanceManifestTimes(backup.resolve("000001"), Duration.ofHours(1));
     List<String> keys = importRecords("after", 5000);
 
@@ -168,8 +168,8 @@ final class WatchAndBackupTest {
   void backupStartsAgainIfAnIncrementThatItNeedsIsDamaged() throws IOException {
     Path backup = directory.resolve("backup");
     List<String> keys = importRecords("damaged", 20);
-    runUntilSuccess(cluster, "backup", backup);
-    runUntilSuccess(cluster, "backup", backup);
+    runWhenReachable(cluster, "backup", backup);
+    runWhenReachable(cluster, "backup", backup);
     Path file = backup.resolve("000001/partition-0001.events");
     byte[] content = Files.readAllBytes(file);
     content[content.length / 2] ^= 1;
@@ -188,7 +188,7 @@ final class WatchAndBackupTest {
       throws IOException {
     Path backup = directory.resolve("backup");
     List<String> keys = importRecords("half", 200);
-    runUntilSuccess(cluster, "backup", backup);
+    runWhenReachable(cluster, "backup", backup);
     try (LocalCluster restored =
         LocalCluster.start(
             OPTIONS.withSiteCount(2).withPartitionCount(2).withSetting(Settings.GENERATION, "1"))) {
@@ -229,7 +229,7 @@ final class WatchAndBackupTest {
   private List<String> importRecords(String prefix, int count) throws IOException {
     List<String> keys = IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
     String row = "{\"key\": \"%s\", \"bio\": \"" + "x".repeat(500) + "\"}";
-    runUntilSuccess(
+    runWhenReachable(
         cluster,
         "import",
         Files.write(
@@ -267,7 +267,7 @@ final class WatchAndBackupTest {
 
   /** The smoke test took the key's first two versions. */
   private void checkRestoredUser(LocalCluster restored, JsonNode before) throws IOException {
-    JsonNode after = runUntilSuccess(restored, "get", "user").parseJson();
+    JsonNode after = runWhenReachable(restored, "get", "user").parseJson();
     assertThat(after.path("fields")).isEqualTo(before.path("fields"));
     assertThat(after.path("version").asLong()).isEqualTo(Generations.getVersionBase(1) + 3);
   }
@@ -275,7 +275,7 @@ final class WatchAndBackupTest {
   private void checkRestoredRecords(LocalCluster restored, JsonNode before) throws IOException {
     checkRestoredUser(restored, before);
     assertThat(runAt(restored, "get", "erased").output()).contains("1000000000001");
-    assertThat(runUntilSuccess(restored, "set", "later", "a=1", "--if-version", 0).output())
+    assertThat(runWhenReachable(restored, "set", "later", "a=1", "--if-version", 0).output())
         .contains("1000000000001");
     assertThat(
             runAt(restored, "set", "user", "a=1", "--if-version", before.path("version")).output())
@@ -287,8 +287,8 @@ final class WatchAndBackupTest {
   /** Creates {@code original} again on empty disks, with the same name, generation and ports. */
   private void checkSuccessorOfTheSameName(LocalCluster original) throws IOException {
     Path backup = directory.resolve("second-backup");
-    runUntilSuccess(original, "backup", backup);
-    String token = runUntilSuccess(original, "get", "user").parseJson().path("session").asText();
+    runWhenReachable(original, "backup", backup);
+    String token = runWhenReachable(original, "get", "user").parseJson().path("session").asText();
     List<String> names = original.getConfig().getNodes().stream().map(NodeConfig::name).toList();
     original.killNode(names.toArray(String[]::new));
     for (String name : names) {
@@ -344,14 +344,18 @@ final class WatchAndBackupTest {
         .start();
   }
 
-  /** A loaded machine can make a site seem unreachable, which refuses a request for a moment. */
-  private static CommandResult runUntilSuccess(LocalCluster target, Object... arguments) {
+  /**
+   * Runs a command that must succeed. A loaded machine can make a site seem unreachable for a
+   * moment, so the command is repeated after that refusal, and after no other failure.
+   */
+  private static CommandResult runWhenReachable(LocalCluster target, Object... arguments) {
     return await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .until(
             () -> runAt(target, arguments),
-            result -> result.exitCode() == 0 || result.output().contains("condition_failed"));
+            result -> !result.output().contains("a site that the request needs is unreachable"))
+        .assertSuccess();
   }
 
   private static CommandResult runAt(LocalCluster target, Object... arguments) {

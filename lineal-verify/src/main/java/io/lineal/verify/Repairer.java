@@ -1,6 +1,8 @@
 package io.lineal.verify;
 
 import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
+import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +14,8 @@ import java.util.function.Consumer;
 public record Repairer(Verifier verifier, Consumer<String> progress) {
   private static final Duration REBUILD_TIMEOUT = Duration.ofHours(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(3);
+  private static final int MAX_REQUEST_COUNT = 4;
 
   /** Rebuilds what it safely can, and returns a new report if it changed anything. */
   public PartitionReport repairPartition(PartitionReport report) throws InterruptedException {
@@ -50,10 +54,9 @@ public record Repairer(Verifier verifier, Consumer<String> progress) {
   }
 
   private boolean rebuildReplica(NodeReplica replica) throws InterruptedException {
-    try {
-      replica.admin().rebuildReplicaAsync(replica.node(), replica.partition()).join();
-    } catch (CompletionException e) {
-      printProgress(replica, "is not rebuilt: " + LinealException.unwrap(e).getMessage());
+    Optional<String> refusal = requestRebuild(replica);
+    if (refusal.isPresent()) {
+      printProgress(replica, "is not rebuilt: " + refusal.get());
       return false;
     }
     printProgress(replica, "is deleted, and copies from its leader");
@@ -62,6 +65,27 @@ public record Repairer(Verifier verifier, Consumer<String> progress) {
       Thread.sleep(POLL_INTERVAL);
     }
     return true;
+  }
+
+  /**
+   * Returns the cause if the node keeps its replica. It does if no standby takes over within
+   * seconds, as on a busy machine, so the request is repeated.
+   */
+  static Optional<String> requestRebuild(NodeReplica replica) throws InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        replica.admin().rebuildReplicaAsync(replica.node(), replica.partition()).join();
+        return Optional.empty();
+      } catch (CompletionException e) {
+        Throwable failure = LinealException.unwrap(e);
+        if (attempt == MAX_REQUEST_COUNT
+            || !(failure instanceof RefusedException refusal)
+            || refusal.getStatus() != Status.INVALID) {
+          return Optional.of(String.valueOf(failure.getMessage()));
+        }
+      }
+      Thread.sleep(REQUEST_INTERVAL);
+    }
   }
 
   private void printProgress(NodeReplica replica, String event) {
