@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A site's queue nodes, and the ensemble of them that should store each partition log. An
@@ -35,7 +36,7 @@ public record QueueMembership(
 
   static QueueMembership createInitial(
       long version, List<QueueNodeAddress> nodes, int partitionCount) {
-    int size = nodes.size() == 1 || nodes.size() == 5 ? nodes.size() : 3;
+    int size = Quorums.computeCopyCount(nodes.size());
     List<List<Integer>> ensembles =
         IntStream.range(0, partitionCount)
             .mapToObj(
@@ -64,7 +65,7 @@ public record QueueMembership(
 
   /** Adds a node, or ends its drain. */
   public QueueMembership addNode(QueueNodeAddress address) {
-    if (getEnsembleSize() == 1) {
+    if (members.size() == 1) {
       throw new IllegalArgumentException(
           "a site that was created with one queue node cannot get another");
     }
@@ -92,13 +93,14 @@ public record QueueMembership(
       return this;
     }
     long remainingCount = members.stream().filter(other -> !other.isDraining()).count() - 1;
-    if (remainingCount < getEnsembleSize()) {
+    int minCount = Math.min(members.size(), Quorums.MIN_COPY_COUNT);
+    if (remainingCount < minCount) {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
               "%d queue nodes would remain, but each log needs %d; add a node first",
               remainingCount,
-              getEnsembleSize()));
+              minCount));
     }
     return withMember(member.withState(QueueMember.State.DRAINING));
   }
@@ -116,8 +118,10 @@ public record QueueMembership(
     return new QueueMembership(version + 1, nextId, next, ensembles, true);
   }
 
-  int getEnsembleSize() {
-    return ensembles.getFirst().size();
+  /** Returns the copies of each log, and the voters, that the members without a drain need. */
+  int getTargetSize() {
+    return Quorums.computeCopyCount(
+        (int) members.stream().filter(member -> !member.isDraining()).count());
   }
 
   Optional<QueueMember> findMember(String bookieId) {
@@ -153,13 +157,14 @@ public record QueueMembership(
   }
 
   QueueMembership withLogRelocated(int partition, QueueMember source, QueueMember target) {
-    List<List<Integer>> next = new ArrayList<>(ensembles);
-    next.set(
+    return withHolders(
         partition,
-        ensembles.get(partition).stream()
-            .map(id -> id == source.id() ? target.id() : id)
-            .sorted()
-            .toList());
+        listHolders(partition).stream().map(holder -> holder.equals(source) ? target : holder));
+  }
+
+  QueueMembership withHolders(int partition, Stream<QueueMember> holders) {
+    List<List<Integer>> next = new ArrayList<>(ensembles);
+    next.set(partition, holders.map(QueueMember::id).sorted().toList());
     return new QueueMembership(version + 1, nextId, members, List.copyOf(next), false);
   }
 

@@ -42,13 +42,69 @@ record QueuePlanner(
     if (!areVotersSettled() || !streamPartitions().allMatch(this::isSettled)) {
       return membership;
     }
+    return streamPartitions()
+        .flatMap(partition -> resizeEnsemble(partition).stream())
+        .findFirst()
+        .or(this::relocateLog)
+        .or(this::changeVoter)
+        .orElseGet(this::markStableIfDone);
+  }
+
+  /**
+   * Returns the size for an ensemble, or for the voters, of {@code currentSize}. It grows only if
+   * enough nodes are ready, because an even size needs more nodes and tolerates no more failures.
+   */
+  private int selectSize(int currentSize) {
+    int targetSize = membership.getTargetSize();
+    return currentSize >= targetSize || streamTargets().count() >= targetSize
+        ? targetSize
+        : currentSize;
+  }
+
+  /** A voter's replacement is added before it is removed, so there may be one too many. */
+  private int selectVoterCount() {
+    List<QueueMember> voters = membership.listVoters();
+    int stayingCount = (int) voters.stream().filter(voter -> !voter.isDraining()).count();
+    return selectSize(Math.max(stayingCount, Quorums.computeCopyCount(voters.size())));
+  }
+
+  /** Q2: adds or removes one holder, if a majority of the result has every closed ledger. */
+  private Optional<QueueMembership> resizeEnsemble(int partition) {
+    List<QueueMember> holders = membership.listHolders(partition);
+    int size = selectSize(holders.size());
+    Stream<List<QueueMember>> candidates = Stream.empty();
+    if (holders.size() < size) {
+      candidates =
+          streamTargets()
+              .filter(target -> !holders.contains(target))
+              .sorted(compareByLoad(holders))
+              .map(target -> Stream.concat(holders.stream(), Stream.of(target)).toList());
+    } else if (holders.size() > size) {
+      candidates =
+          holders.stream()
+              .sorted(
+                  Comparator.comparing(QueueMember::isDraining)
+                      .thenComparing(compareByLoad(holders))
+                      .reversed())
+              .map(source -> holders.stream().filter(holder -> !holder.equals(source)).toList());
+    }
+    return candidates
+        .filter(next -> hasMajorityClosedLedgers(partition, next, next.size()))
+        .findFirst()
+        .map(next -> membership.withHolders(partition, next.stream()));
+  }
+
+  private Comparator<QueueMember> compareByLoad(List<QueueMember> holders) {
+    return Comparator.comparingLong((QueueMember member) -> countOnHost(holders, member))
+        .thenComparingInt(membership::countLogs);
+  }
+
+  private Optional<QueueMembership> relocateLog() {
     return findRelocation()
         .map(
             relocation ->
                 membership.withLogRelocated(
-                    relocation.partition(), relocation.source(), relocation.target()))
-        .or(this::changeVoter)
-        .orElseGet(this::markStableIfDone);
+                    relocation.partition(), relocation.source(), relocation.target()));
   }
 
   private QueueMembership markStableIfDone() {
@@ -59,7 +115,7 @@ record QueuePlanner(
                     member.state() == QueueMember.State.JOINING
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
-    return unfinished || membership.listVoters().size() > membership.getEnsembleSize()
+    return unfinished || membership.listVoters().size() > selectVoterCount()
         ? membership
         : membership.markStable();
   }
@@ -93,7 +149,8 @@ record QueuePlanner(
     if (!staying.stream().allMatch(this::hasCurrentVoters)) {
       return Optional.empty();
     }
-    if (voters.size() > membership.getEnsembleSize()) {
+    int size = selectVoterCount();
+    if (voters.size() > size) {
       QueueMember leaving =
           voters.stream()
               .filter(QueueMember::isDraining)
@@ -105,39 +162,38 @@ record QueuePlanner(
               .orElseThrow();
       return Optional.of(membership.withMember(leaving.withVoter(false)));
     }
-    int hostLimit = computeHostLimit();
+    int hostLimit = computeHostLimit(size);
     boolean exceedsHostLimit =
         staying.stream().anyMatch(voter -> countOnHost(staying, voter) > hostLimit);
     return streamTargets()
         .filter(member -> !member.voter())
         .filter(
             member ->
-                staying.size() < voters.size()
+                staying.size() < size
                     || (exceedsHostLimit && countOnHost(staying, member) < hostLimit))
         .min(Comparator.comparingLong(member -> countOnHost(staying, member)))
         .map(member -> membership.withMember(member.withVoter(true)));
   }
 
   /** Returns the most votes, and the most copies of a log, that one host may have. */
-  private int computeHostLimit() {
+  private int computeHostLimit(int copyCount) {
     return HostSpread.computeLimit(
         membership.members().stream()
             .filter(member -> !member.isDraining())
             .map(member -> member.address().host())
             .toList(),
-        membership.getEnsembleSize());
+        copyCount);
   }
 
   private Optional<Relocation> findRelocation() {
     Map<QueueMember, Integer> logCounts =
         membership.members().stream()
             .collect(Collectors.toMap(member -> member, membership::countLogs));
-    int hostLimit = computeHostLimit();
     return streamPartitions()
         .flatMap(
             partition ->
                 membership.listHolders(partition).stream()
-                    .flatMap(source -> streamRelocations(partition, source, logCounts, hostLimit)))
+                    .flatMap(source -> streamRelocations(partition, source, logCounts)))
         .filter(relocation -> relocation.required() || relocation.countDifference() > 1)
         .max(
             Comparator.comparing(Relocation::required)
@@ -149,12 +205,13 @@ record QueuePlanner(
    * that stay are a majority that has every closed ledger (Q2).
    */
   private Stream<Relocation> streamRelocations(
-      int partition, QueueMember source, Map<QueueMember, Integer> logCounts, int hostLimit) {
+      int partition, QueueMember source, Map<QueueMember, Integer> logCounts) {
     List<QueueMember> holders = membership.listHolders(partition);
     List<QueueMember> staying = holders.stream().filter(holder -> !holder.equals(source)).toList();
-    if (!hasMajorityClosedLedgers(partition, staying)) {
+    if (!hasMajorityClosedLedgers(partition, staying, holders.size())) {
       return Stream.empty();
     }
+    int hostLimit = computeHostLimit(holders.size());
     boolean required = source.isDraining() || countOnHost(staying, source) >= hostLimit;
     return streamTargets()
         .filter(target -> !holders.contains(target) && countOnHost(staying, target) < hostLimit)
@@ -172,7 +229,7 @@ record QueuePlanner(
     List<QueueMember> readyHolders =
         membership.listHolders(partition).stream().filter(this::isReady).toList();
     return isOnAssignedEnsemble(partition)
-        && readyHolders.size() >= Quorums.getMajority(membership.getEnsembleSize())
+        && readyHolders.size() >= Quorums.getMajority(membership.listHolders(partition).size())
         && readyHolders.stream().allMatch(holder -> hasClosedLedgers(partition, holder));
   }
 
@@ -182,9 +239,10 @@ record QueuePlanner(
         && chain.ensemble().bookieIds().equals(membership.getEnsemble(partition).bookieIds());
   }
 
-  private boolean hasMajorityClosedLedgers(int partition, List<QueueMember> holders) {
+  private boolean hasMajorityClosedLedgers(
+      int partition, List<QueueMember> holders, int ensembleSize) {
     return holders.stream().filter(holder -> hasClosedLedgers(partition, holder)).count()
-        >= Quorums.getMajority(membership.getEnsembleSize());
+        >= Quorums.getMajority(ensembleSize);
   }
 
   private boolean hasClosedLedgers(int partition, QueueMember holder) {

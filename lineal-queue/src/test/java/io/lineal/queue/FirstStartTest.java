@@ -7,25 +7,28 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Q6 on six queue nodes. Nodes 0 to 2 vote, and nodes 3 to 5 are the ensemble of partition 1. */
+/** Q6. Of four nodes, 0 to 2 vote, and 0, 1 and 3 are the ensemble of partition 1. */
 final class FirstStartTest {
   private static final int PARTITION = 1;
+  private static final int[] ENSEMBLE_MAJORITY = {0, 3};
 
   @TempDir Path directory;
 
   @Test
   void majorityOfAnEnsembleServesAlthoughItStartsAfterAStorageNode() throws IOException {
-    try (TestSite site = new TestSite(directory, 6)) {
+    try (TestSite site = new TestSite(directory, 4)) {
       site.startAll();
-      for (int index = 4; index < 6; index++) {
+      for (int index : ENSEMBLE_MAJORITY) {
         site.stopNode(index);
         TestFiles.delete(site.getDirectory(index));
       }
       QueueClient earlyClient = site.createClient();
-      String lateNodeId = site.getAddresses().get(4).getBookieId();
+      String lateNodeId = site.getAddresses().get(0).getBookieId();
       // An attempt that meets a ZooKeeper election fails for another cause, and is repeated.
       await()
           .atMost(TaskQueue.TIMEOUT)
@@ -36,9 +39,9 @@ final class FirstStartTest {
                 return failure == null || failure.toString().contains(lateNodeId + " is not ready");
               });
 
-      site.start(4, 5);
+      site.start(ENSEMBLE_MAJORITY);
 
-      BlockingWriter writer = site.open(site.joinClient(), PARTITION);
+      BlockingWriter writer = openLog(site);
       writer.commit("a");
       assertThat(writer.readTexts()).containsExactly("a");
     }
@@ -65,23 +68,36 @@ final class FirstStartTest {
   /** The remaining node has no entry, so only the site's record shows that one may be lost. */
   @Test
   void majorityOfAnEnsembleThatLostItsDisksDoesNotServe() throws IOException {
-    try (TestSite site = new TestSite(directory, 6)) {
+    try (TestSite site = new TestSite(directory, 4)) {
       site.startAll();
       site.joinClient();
-      site.stopNode(3);
-      site.open(site.joinClient(), PARTITION).commit("a");
-      for (int index = 4; index < 6; index++) {
+      site.stopNode(1);
+      openLog(site).commit("a");
+      for (int index : ENSEMBLE_MAJORITY) {
         site.stopNode(index);
         TestFiles.delete(site.getDirectory(index));
       }
 
-      for (int index = 3; index < 6; index++) {
+      for (int index : List.of(0, 1, 3)) {
         site.startNode(index);
       }
 
-      await().during(Duration.ofSeconds(3)).until(() -> !site.isReady(4) && !site.isReady(5));
-      assertThat(site.fetchStatus(4).diskState()).isEqualTo(DiskState.INCOMPLETE);
-      assertThat(site.fetchStatus(5).diskState()).isEqualTo(DiskState.INCOMPLETE);
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(TaskQueue.TIMEOUT)
+          .until(() -> !site.isReady(0) && !site.isReady(3));
+      assertThat(site.fetchStatus(0).diskState()).isEqualTo(DiskState.INCOMPLETE);
+      assertThat(site.fetchStatus(3).diskState()).isEqualTo(DiskState.INCOMPLETE);
     }
+  }
+
+  /** Repeats an attempt that met a ZooKeeper election. */
+  private static BlockingWriter openLog(TestSite site) throws IOException {
+    QueueClient client = site.joinClient();
+    return await()
+        .pollInSameThread()
+        .atMost(TaskQueue.TIMEOUT)
+        .ignoreException(CompletionException.class)
+        .until(() -> site.open(client, PARTITION), _ -> true);
   }
 }

@@ -101,6 +101,40 @@ final class MembershipTest {
     }
   }
 
+  @Test
+  void siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoDisks() throws Exception {
+    try (TestSite site = new TestSite(directory, 3)) {
+      site.startAll();
+      QueueClient client = site.joinClient();
+      commitToAllLogs(site, client);
+      for (int index = 3; index < 5; index++) {
+        QueueNodeAddress address = site.addAddress();
+        client.updateMembership(current -> current.addNode(address));
+        site.startNode(index);
+      }
+      // A node that is not ready at the end of its addition delays the growth.
+      await()
+          .pollInSameThread()
+          .atMost(TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(
+              () -> {
+                writeUntilStable(site, client);
+                return client.listNodes().size() == countVoters(site);
+              });
+      site.awaitRepair();
+
+      site.stopNode(0);
+      site.stopNode(1);
+
+      assertLogsAreComplete(site, client);
+    }
+  }
+
+  private static int countVoters(TestSite site) throws IOException {
+    return site.fetchStatus(2).membership().listVoters().size();
+  }
+
   private void writeUntilStable(TestSite site, QueueClient client) {
     await()
         .pollInSameThread()

@@ -2,14 +2,16 @@ package io.lineal.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.lineal.queue.journal.Inventory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** N5: the votes of six queue nodes, two on each of three hosts. */
+/** N5, P1: the votes and copies of up to six queue nodes, two on each of three hosts. */
 final class QueuePlannerTest {
   private final List<QueueNodeAddress> nodes =
       IntStream.range(0, 6)
@@ -24,13 +26,15 @@ final class QueuePlannerTest {
                       50 + index))
           .toList();
 
-  /** Applies steps until there is none, while every node is ready and follows each at once. */
+  private Set<QueueNodeAddress> downNodes = Set.of();
+
+  /** Applies steps until there is none, while every node that is up follows each at once. */
   private QueueMembership applySteps(QueueMembership initial) {
     QueueMembership membership = initial;
     for (int step = 0; step < 50; step++) {
       Inventory inventory = new Inventory(List.of(), List.of(), List.of());
       Map<QueueNodeAddress, PeerStatus> statuses = new HashMap<>();
-      for (QueueNodeAddress node : nodes) {
+      for (QueueNodeAddress node : Sets.difference(Set.copyOf(nodes), downNodes)) {
         statuses.put(
             node,
             new PeerStatus(DiskState.CURRENT, Map.of(), 0, Map.of(), inventory, membership, true));
@@ -52,17 +56,50 @@ final class QueuePlannerTest {
 
   @Test
   void returnsAVoteToAHostWhoseDrainHasEnded() {
-    for (int host = 0; host < 3; host++) {
-      List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
-      QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
-      for (QueueNodeAddress node : drained) {
-        membership = applySteps(membership.drainNode(node.getBookieId()));
-      }
-      assertThat(listVoterHosts(membership)).hasSize(3).doesNotContain("host-" + host);
+    List<QueueNodeAddress> members =
+        List.of(nodes.get(0), nodes.get(1), nodes.get(2), nodes.get(4));
+    for (QueueNodeAddress drained : members.subList(2, 4)) {
+      QueueMembership membership = QueueMembership.createInitial(1, members, 1);
+      membership = applySteps(membership.drainNode(drained.getBookieId()));
+      assertThat(listVoterHosts(membership)).hasSize(3).doesNotContain(drained.host());
 
-      membership = applySteps(membership.addNode(drained.getFirst()));
+      membership = applySteps(membership.addNode(drained));
 
       assertThat(listVoterHosts(membership)).containsExactly("host-0", "host-1", "host-2");
     }
+  }
+
+  @Test
+  void keepsEnoughCopiesForEveryMinorityAsNodesLeaveAndReturn() {
+    for (int host = 0; host < 3; host++) {
+      List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
+      QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
+      assertCopyCount(membership, 5);
+      membership = applySteps(membership.drainNode(drained.getFirst().getBookieId()));
+      assertCopyCount(membership, 5);
+      membership = applySteps(membership.drainNode(drained.getLast().getBookieId()));
+      assertCopyCount(membership, 3);
+
+      membership = applySteps(membership.addNode(drained.getFirst()));
+
+      assertCopyCount(membership, 5);
+    }
+  }
+
+  @Test
+  void replacesADeadNodeWithoutGrowing() {
+    downNodes = Set.of(nodes.getFirst());
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 4), 1);
+
+    membership = applySteps(membership.addNode(nodes.get(4)));
+    assertCopyCount(membership, 3);
+    membership = applySteps(membership.drainNode(nodes.getFirst().getBookieId()));
+
+    assertCopyCount(membership, 3);
+  }
+
+  private static void assertCopyCount(QueueMembership membership, int expectedCount) {
+    assertThat(membership.listHolders(0)).hasSize(expectedCount).noneMatch(QueueMember::isDraining);
+    assertThat(membership.listVoters()).hasSize(expectedCount).noneMatch(QueueMember::isDraining);
   }
 }

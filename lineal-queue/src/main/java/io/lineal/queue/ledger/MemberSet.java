@@ -1,6 +1,6 @@
 package io.lineal.queue.ledger;
 
-/** A mutable set of indexes in an ensemble, which has at most 5 members. */
+/** A mutable set of indexes in an ensemble, which has at most 31 members. */
 final class MemberSet {
   private int bits;
 

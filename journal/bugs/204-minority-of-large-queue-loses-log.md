@@ -1,0 +1,18 @@
+# 204. A minority of five or more queue nodes can hold most copies of a log
+
+State: fixed
+
+A model reviewer found it as a conflict between the documents.
+
+**How it showed.** A site is promised to survive the loss of any minority of its queue nodes. But a log had three copies and ZooKeeper three voters, unless the site was created with exactly five nodes. So two of
+five nodes after a `node add`, or two of six, could hold the only copies of an acknowledged write.
+
+**Fix.** The number of copies and of voters is the largest odd number up to that of the nodes that are not draining. `QueuePlanner` adds or removes one holder of one log at a time, with a new epoch as for a relocation, and
+only if a majority of the result has every closed ledger. Voters change one at a time, as before. Growth starts only when enough nodes are ready, so replacing a dead node causes none.
+
+A first version also undid a growth that had stalled. By reading, it could have oscillated, because each new voter restarts ZooKeeper and so makes nodes briefly not ready. A stalled growth now waits.
+
+**Cost.** More queue nodes no longer spread the load, beyond one spare node: at six nodes each stores 5/6 of the logs instead of half. Existing sites of five or more nodes grow after the upgrade, and need that space.
+Five copies on three hosts put two on a host. A site of five may now be drained to three.
+
+**Tests.** `MembershipTest.siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoDisks`, and `QueuePlannerTest`. Its test of [bug 15](015-votes-stay-on-one-host.md) now has four nodes instead of six, so that it still has three votes. So have two cases of `FirstStartTest`.
