@@ -26,3 +26,4 @@ and the barriers of feeds, are still entries.
 
 **Tests.** `TrimmingScenarioTest.readsDoNotOutgrowTheLogWhileAStandbyIsDown` and `readsDoNotOutgrowTheLogOfASiteThatIsCutOff`, `PartitionLogContract.confirmsAnEpochWithoutAnEntryUntilItIsFenced`,
 and `JournalIndexTest`.
+Both simulator tests fail without the trimmer's limit on headers, and the contract's test fails if the confirmation ignores a fence.

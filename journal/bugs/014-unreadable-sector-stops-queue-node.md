@@ -25,3 +25,4 @@ nothing, and refuses registrations of disks, until enough peers are up to finish
 
 **Tests.** `LedgerStoreTest.startsWithAnUnreadableBlockAndReplacesItsFile` and `losesNothingToATransientReadErrorAtItsStart`, each for the header, a middle batch and the last one.
 `DiskFaultTest.replacesAnUnreadableFileOnlyOnceItCanCatchUp`, for each small file.
+The tests of `LedgerStoreTest` all fail if a read error throws. Without the rules for transient errors, five of their seven cases fail.

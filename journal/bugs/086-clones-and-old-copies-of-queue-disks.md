@@ -21,15 +21,21 @@ is on another, so it counts as `COPIED` and needs both peers. So should a cloud 
 run; `DiskStampTest` covers the other kinds with a constructed sysfs. The cost: a disk whose ID changes needs all its peers at its next
 start. The device number was rejected, because a reboot can change it, and a cloned virtual machine keeps it.
 
-The bug stays open where there is no such ID (Btrfs, ZFS, NFS, virtual disks without a serial number) or the clone keeps it. No fix within
+Where there is no such ID (Btrfs, ZFS, NFS, virtual disks without a serial number) or the clone keeps it, a starting node asks its own address last, and exits if another process already serves there
+(`DiskReplacementTest.cloneExitsWhileItsOriginalServes`). That costs a start up to a second if a node cannot reach its own address.
+
+The bug stays open if such a clone does not reach its original, or starts first. No fix within
 the queue exists while a majority must serve. Let clone A reach only B, and clone A' only C. Each pair sees exactly what it would
 see if the third node were dead and there were no clone, and it must then commit. A new disk ID at every start would separate the
 clones wherever B and C are connected. It was not built, because each registration restarts all ZooKeeper peers of the site, so every
 restart of a queue node would delay failovers. `DiskReplacementTest.twoClonesOfADiskGetDifferentIds` is marked as expected to fail.
 
-## Old copies on a majority: open
+## Old copies on a majority: fixed where a witness is reachable
 
 Copied files count as `COPIED`, and wait for the remaining node. File system snapshots leave no local evidence. If a majority is rolled
 back in that way while the other nodes are down, the queue sees exactly the state that it had at the time of the snapshots, from which
-it must resume. Only a witness outside that majority can tell: a replica that has applied later entries refuses the log, and a queue
-node that is up has seen the later writes (bug 10).
+it must resume. Only a witness outside that majority can tell: a queue node that is up has seen the later writes, and a storage node now
+remembers across restarts how far each log has reached ([bug 10](010-rolled-back-journal-votes.md)). Before that, snapshots on two of three nodes lost 20 of 20 writes on separate processes.
+
+The case stays open if the storage node that opens the log was rolled back too, or never saw the entries. Everything that it reaches is then in a state in which the site really was, and from which it had to resume.
+`DiskFaultTest.keepsEntriesWhenAMajorityReturnsToSnapshots` is expected to fail.

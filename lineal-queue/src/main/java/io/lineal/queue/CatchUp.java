@@ -141,6 +141,7 @@ final class CatchUp {
                     .filter(this::hasCurrentDiskIds)
                     .toList());
         if (unknownLedgerId.isEmpty() && !needsNewDiskId() && mayServe(latest.metadata(), states)) {
+          checkCloneIsNotServing();
           long acceptedEpoch =
               histories.stream()
                   .mapToLong(history -> history.checkpoint().acceptedEpoch())
@@ -211,11 +212,30 @@ final class CatchUp {
    * two processes that restart on exit would supersede each other in turn.
    */
   private boolean isLaterDiskRunning() {
+    return fetchStatusAtOwnAddress()
+        .filter(status -> status.getDiskId(bookieId) > disks.getOwnId())
+        .isPresent();
+  }
+
+  /**
+   * Throws if another process serves at this node's address with the same disk ID. A block-level
+   * clone keeps that ID if it cannot be told from the original, so both would vote as one node.
+   */
+  private void checkCloneIsNotServing() throws IOException {
+    if (!hasRenewedDiskId
+        && fetchStatusAtOwnAddress()
+            .filter(status -> status.diskState() == DiskState.CURRENT)
+            .isPresent()) {
+      throw new DiskRegistry.SupersededException(bookieId);
+    }
+  }
+
+  private Optional<PeerStatus> fetchStatusAtOwnAddress() {
     try {
-      RepairClient client = new RepairClient(settings.getAddress(), getSite(), settings.tls());
-      return client.fetchStatus().getDiskId(bookieId) > disks.getOwnId();
+      return Optional.of(
+          new RepairClient(settings.getAddress(), getSite(), settings.tls()).fetchStatus());
     } catch (IOException unreachable) {
-      return false;
+      return Optional.empty();
     }
   }
 

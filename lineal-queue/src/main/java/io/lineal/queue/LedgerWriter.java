@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.ledger.QuorumWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,11 @@ final class LedgerWriter implements PartitionLog.Writer {
   }
 
   @Override
+  public QueueSpace getSpace() {
+    return ledgers.getClient().getSpace(chain.ensemble().bookieIds());
+  }
+
+  @Override
   public void setListener(PartitionLog.Listener listener) {
     this.listener = listener;
     long ledgerId = ledgers.getLastLedgerId(chain);
@@ -132,6 +138,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (!failed && !closed) {
       committedPosition = recoveredPosition + 1 + entryId;
       maxTrimPosition = recoveredPosition + 1 + recoveryEntryId;
+      ledgers.recordCommitted(committedPosition);
       listener.onCommitted(committedPosition);
     }
   }

@@ -13,6 +13,12 @@ public interface LogProvider {
    */
   PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop);
 
+  /**
+   * Notes that a replica has applied {@code position}, so that this node never opens a log that
+   * ends before it. Does not block. A log that is stored in this process needs no such evidence.
+   */
+  default void recordCommitted(int partition, long position) {}
+
   /** Returns the random ID with which the queue was created. */
   UUID getQueueId();
 }

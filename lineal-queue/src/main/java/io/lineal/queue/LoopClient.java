@@ -1,10 +1,12 @@
 package io.lineal.queue;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.net.HostResolver;
 import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.NodeTls;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,6 +42,10 @@ final class LoopClient {
 
   Set<String> getReachableNodeIds() {
     return client.getReachableNodeIds();
+  }
+
+  QueueSpace getSpace(List<String> ensemble) {
+    return client.getSpace(ensemble);
   }
 
   /** Runs {@code action} on the loop: inside this call if that is the calling thread. */

@@ -30,6 +30,7 @@ final class PartitionLedgers {
   private final MetadataStore metadata;
   private final LoopClient client;
   private final Supplier<QueueMembership> membership;
+  private final CommittedPositions committedPositions;
   private final int partition;
   private final String path;
 
@@ -37,11 +38,13 @@ final class PartitionLedgers {
       MetadataStore metadata,
       LoopClient client,
       Supplier<QueueMembership> membership,
+      CommittedPositions committedPositions,
       SiteRecord site,
       int partition) {
     this.membership = membership;
     this.metadata = metadata;
     this.client = client;
+    this.committedPositions = committedPositions;
     this.partition = partition;
     path = site.getLogsPath() + "/" + partition;
   }
@@ -51,6 +54,11 @@ final class PartitionLedgers {
       throws IOException, LogTrimmedException, QueueMismatchException {
     Deadline deadline = new Deadline("opening the log of partition " + partition, TIMEOUT);
     long token = RANDOM.nextLong();
+    // Read before the chain, so that it cannot be a position of a later epoch.
+    long knownPosition =
+        firstNeededPosition == Long.MAX_VALUE
+            ? 0
+            : Math.max(firstNeededPosition - 1, committedPositions.getPosition(partition));
     StoredChain stored = readChain(deadline);
     long previousEpoch = stored.chain().getEpoch();
     LedgerChain chain = stored.chain();
@@ -63,7 +71,7 @@ final class PartitionLedgers {
       }
       checkNextEpochIsUnused(chain, deadline);
       chain = chain.withNextEpoch(recoverLastLedger(chain, deadline), token, getAssignedEnsemble());
-      checkRecoveredEnd(chain, firstNeededPosition);
+      checkRecoveredEnd(chain, knownPosition);
       if (!metadata.compareAndSet(path, stored.version(), chain.encode(), deadline)) {
         stored = readChain(deadline);
         chain = stored.chain();
@@ -92,6 +100,10 @@ final class PartitionLedgers {
               partition,
               chain.getEpoch()));
     }
+  }
+
+  void recordCommitted(long position) {
+    committedPositions.raisePosition(partition, position);
   }
 
   LoopClient getClient() {
@@ -131,18 +143,17 @@ final class PartitionLedgers {
   }
 
   /**
-   * Throws if {@code next} ends the log before an entry that the caller has applied. A node that is
-   * down may have the entry, which the chain's compare-and-set would discard for good.
+   * Throws if {@code next} ends the log before {@code knownPosition}, which was committed. A node
+   * that is down may have the entry, which the chain's compare-and-set would discard for good.
    */
-  private static void checkRecoveredEnd(LedgerChain next, long firstNeededPosition)
-      throws IOException {
+  private static void checkRecoveredEnd(LedgerChain next, long knownPosition) throws IOException {
     long startPosition = next.ledgers().getLast().startPosition();
-    if (firstNeededPosition != Long.MAX_VALUE && startPosition < firstNeededPosition) {
+    if (startPosition <= knownPosition) {
       throw new IOException(
           "the reachable queue nodes have lost committed entries: their log ends at "
               + (startPosition - 1)
               + ", but this replica has applied "
-              + (firstNeededPosition - 1)
+              + knownPosition
               + ". Start the site's other queue nodes");
     }
   }

@@ -12,6 +12,7 @@ import io.lineal.queue.net.Channels;
 import io.lineal.security.NodeTls;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   private final @Nullable NodeTls tls;
   private final EventLoop ownLoop = Channels.createLoop("queue-client");
   private final Map<ClientKey, LoopClient> clients = new ConcurrentHashMap<>();
+  private final CommittedPositions committedPositions = new CommittedPositions();
   private final List<QueueNodeAddress> configuredNodes;
   private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
@@ -125,6 +127,19 @@ public final class QueueClient implements LogProvider, AutoCloseable {
             "a new site needs all its queue nodes, and " + node.getBookieId() + " is not ready");
       }
     }
+  }
+
+  /**
+   * Keeps the positions that this node knows to be committed in {@code file}, across restarts.
+   * Called once, after {@link #joinCluster} and before any log is opened.
+   */
+  public void persistCommittedPositions(Path file) throws IOException {
+    committedPositions.openFile(file, getQueueId());
+  }
+
+  @Override
+  public void recordCommitted(int partition, long position) {
+    committedPositions.raisePosition(partition, position);
   }
 
   /** Returns the result of {@link #joinCluster}, which must have succeeded. */
@@ -258,7 +273,8 @@ public final class QueueClient implements LogProvider, AutoCloseable {
         clients.computeIfAbsent(
             new ClientKey(joinedSite, loop),
             _ -> new LoopClient(loop, joinedSite, membership::getCached, resolver, tls));
-    return new PartitionLedgers(metadata, client, membership::getCached, joinedSite, partition);
+    return new PartitionLedgers(
+        metadata, client, membership::getCached, committedPositions, joinedSite, partition);
   }
 
   /** Returns true if every loop that has a log has a verified, live connection to {@code node}. */
@@ -270,6 +286,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
 
   @Override
   public void close() {
+    committedPositions.close();
     metadata.close();
     clients.values().forEach(client -> client.dispatch(LedgerClient::close));
     Channels.stopLoop(ownLoop);

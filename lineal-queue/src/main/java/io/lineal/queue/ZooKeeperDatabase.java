@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.quorum.Leader.Proposal;
+import org.apache.zookeeper.txn.SetDataTxn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ZooKeeperDatabase extends ZooKeeperClientCheck.Database {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperDatabase.class);
+
+  private static final long MAX_COMMITTED_LOG_BYTES = 8 << 20;
 
   private final ZooKeeperStorage storage;
 
@@ -83,6 +87,31 @@ final class ZooKeeperDatabase extends ZooKeeperClientCheck.Database {
         && pendingTransactions.getFirst().zxid <= getDataTreeLastProcessedZxid()) {
       pendingTransactions.removeFirst();
     }
+  }
+
+  /**
+   * Bounds the transactions that are kept for followers by size. ZooKeeper keeps 500, of up to 1 MB
+   * each. A follower that needs an earlier one gets a snapshot.
+   */
+  @Override
+  public void addCommittedProposal(Request request) {
+    logLock.writeLock().lock();
+    try {
+      super.addCommittedProposal(request);
+      long sizeBytes = committedLog.stream().mapToLong(ZooKeeperDatabase::getSizeBytes).sum();
+      while (sizeBytes > MAX_COMMITTED_LOG_BYTES && committedLog.size() > 1) {
+        sizeBytes -= getSizeBytes(committedLog.remove());
+        minCommittedLog = committedLog.element().getZxid();
+      }
+    } finally {
+      logLock.writeLock().unlock();
+    }
+  }
+
+  private static long getSizeBytes(Proposal proposal) {
+    return proposal.getRequest().getTxn() instanceof SetDataTxn change && change.getData() != null
+        ? change.getData().length
+        : 0;
   }
 
   /** Applies all logged transactions, before an election. */

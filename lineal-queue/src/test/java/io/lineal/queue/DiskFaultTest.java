@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.core.spi.QueueSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,24 +160,30 @@ final class DiskFaultTest {
     site.awaitRepair();
     site.stopNode(2);
     site.awaitReady(0, 1);
-    Path journal = site.getDirectory(0).resolve("journal");
+    Map<Path, byte[]> snapshot = readJournal(0);
+    ENTRIES.commit(writer, 10);
+    site.stopAll();
+    restoreFiles(snapshot);
+    site.start(0, 2);
+  }
+
+  private Map<Path, byte[]> readJournal(int index) throws IOException {
+    Path journal = site.getDirectory(index).resolve("journal");
     Map<Path, byte[]> snapshot = new HashMap<>();
     // In this order, the recorded progress cannot be ahead of the segment.
     for (Path file : List.of(journal.resolve("progress"), journal.resolve("0.segment"))) {
       snapshot.put(file, Files.readAllBytes(file));
     }
-    ENTRIES.commit(writer, 10);
-    site.stopAll();
+    return snapshot;
+  }
+
+  private static void restoreFiles(Map<Path, byte[]> snapshot) throws IOException {
     for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
       Files.write(file.getKey(), file.getValue());
     }
-    site.start(0, 2);
   }
 
-  @Test
-  void refusesToEndALedgerBeforeAnAppliedPosition() throws IOException {
-    rollBackUnobservedEntries();
-
+  private void assertOpenIsRefused(QueueClient opener, long firstNeededPosition) {
     await()
         .pollInSameThread()
         .atMost(TaskQueue.TIMEOUT)
@@ -185,8 +192,18 @@ final class DiskFaultTest {
                 assertThatThrownBy(
                         () ->
                             BlockingWriter.open(
-                                site.getOwner(), client.getLog(0, site.getOwner()), 21))
+                                site.getOwner(),
+                                opener.getLog(0, site.getOwner()),
+                                firstNeededPosition))
                     .hasMessageContaining("their log ends at 10, but this replica has applied 20"));
+  }
+
+  @Test
+  void refusesToEndALedgerBeforeAnAppliedPosition() throws IOException {
+    rollBackUnobservedEntries();
+
+    assertOpenIsRefused(site.joinClient(), /* firstNeededPosition= */ 21);
+
     site.start(1);
     site.awaitRepair();
 
@@ -194,20 +211,60 @@ final class DiskFaultTest {
   }
 
   @Test
+  void restartedWriterRefusesToEndALedgerBeforeItsLastCommit() throws IOException {
+    Path file = directory.resolve("committed-positions");
+    client.persistCommittedPositions(file);
+    rollBackUnobservedEntries();
+    client.close();
+    QueueClient restarted = site.joinClient();
+    restarted.persistCommittedPositions(file);
+
+    assertOpenIsRefused(restarted, /* firstNeededPosition= */ 1);
+
+    site.start(1);
+    site.awaitRepair();
+    ENTRIES.verify(openWithRetries(restarted), 20);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Bug 10: a rollback of a whole disk that no reachable node has seen loses entries",
+      value = "Bug 10: a rollback is missed if the node that opens the log never saw the entries",
       withExceptions = AssertionError.class)
   void keepsEntriesThatOnlyANodeThatIsDownHasSeen() throws IOException {
     rollBackUnobservedEntries();
 
-    BlockingWriter writer =
-        await()
-            .pollInSameThread()
-            .atMost(TaskQueue.TIMEOUT)
-            .ignoreException(CompletionException.class)
-            .until(() -> site.open(client, 0), _ -> true);
+    ENTRIES.verify(openWithRetries(site.joinClient()), 20);
+  }
 
-    ENTRIES.verify(writer, 20);
+  @Test
+  @ExpectedToFail(
+      value = "Bug 86: a majority's snapshots are missed if no reachable node saw later entries",
+      withExceptions = AssertionError.class)
+  void keepsEntriesWhenAMajorityReturnsToSnapshots() throws IOException {
+    BlockingWriter writer = site.open(client, 0);
+    ENTRIES.commit(writer, 10);
+    site.awaitRepair();
+    Map<Path, byte[]> snapshot = new HashMap<>(readJournal(0));
+    snapshot.putAll(readJournal(2));
+    ENTRIES.commit(writer, 10);
+    site.awaitRepair();
+    site.stopAll();
+    restoreFiles(snapshot);
+    Files.delete(site.getDirectory(0).resolve("peer-progress"));
+    Files.delete(site.getDirectory(2).resolve("peer-progress"));
+    site.start(0, 2);
+
+    ENTRIES.verify(openWithRetries(site.joinClient()), 20);
+  }
+
+  private BlockingWriter openWithRetries(QueueClient opener) {
+    return await()
+        .pollInSameThread()
+        .atMost(TaskQueue.TIMEOUT)
+        .ignoreException(CompletionException.class)
+        .until(
+            () -> BlockingWriter.open(site.getOwner(), opener.getLog(0, site.getOwner()), 1),
+            _ -> true);
   }
 
   /** Every read of a directory fails, and a rename replaces the link as it would a bad file. */
@@ -323,6 +380,33 @@ final class DiskFaultTest {
     site.awaitReady(0);
     site.awaitRepair();
     largeEntries.verify(site.open(client, 0), 115);
+  }
+
+  @Test
+  void reportsTheSpaceOfAMajorityBeforeItsJournalsAreFull() throws IOException {
+    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
+    for (int index = 0; index < 2; index++) {
+      Path dataDirectory = site.getDirectory(index);
+      await()
+          .atMost(TaskQueue.TIMEOUT)
+          .until(() -> TestFiles.findFiles(dataDirectory, SEGMENTS).size() == 3);
+      Files.createDirectory(dataDirectory.resolve("journal/spare.tmp"));
+    }
+    BlockingWriter writer = site.open(client, 0);
+
+    largeEntries.commit(writer, 40);
+    waitForSpace(writer, QueueSpace.LOW);
+    largeEntries.commit(writer, 30);
+    waitForSpace(writer, QueueSpace.CRITICAL);
+
+    BlockingWriter successor = site.open(client, 0);
+    ENTRIES.commit(successor, 1);
+    successor.getWriter().trim(71);
+    waitForSpace(successor, QueueSpace.AVAILABLE);
+  }
+
+  private static void waitForSpace(BlockingWriter writer, QueueSpace expected) {
+    await().atMost(TaskQueue.TIMEOUT).until(() -> writer.getWriter().getSpace() == expected);
   }
 
   @Test

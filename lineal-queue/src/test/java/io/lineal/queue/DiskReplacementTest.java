@@ -96,11 +96,7 @@ final class DiskReplacementTest {
   }
 
   /** A new stamp makes the copy look original, as a block-level clone without a device ID does. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 86: two clones without device IDs count as one node",
-      withExceptions = AssertionError.class)
-  void twoClonesOfADiskGetDifferentIds() throws IOException {
+  private Path stopAndCloneNode() throws IOException {
     site.stopNode(0);
     Path clone = directory.resolve("clone");
     TestFiles.copy(site.getDirectory(0), clone);
@@ -109,6 +105,26 @@ final class DiskReplacementTest {
             List.of(clone.resolve("journal"), clone.resolve("zookeeper")),
             Set.of())
         .renew(false);
+    return clone;
+  }
+
+  @Test
+  void cloneExitsWhileItsOriginalServes() throws IOException {
+    site.awaitRepair();
+    Path clone = stopAndCloneNode();
+    site.start(0);
+
+    try (QueueNode node = startAtAnotherAddress(clone)) {
+      assertSuperseded(node);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 86: two clones without device IDs count as one node",
+      withExceptions = AssertionError.class)
+  void twoClonesOfADiskGetDifferentIds() throws IOException {
+    Path clone = stopAndCloneNode();
     String bookieId = site.getAddresses().getFirst().getBookieId();
 
     try (QueueNode _ = startAtAnotherAddress(clone)) {

@@ -190,6 +190,7 @@ public final class StorageNode implements AutoCloseable {
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {
     try {
       directory.saveQueueId(joinQueue(queue, directory.getQueueId(), services));
+      queue.persistCommittedPositions(directory.getCommittedPositionsFile());
 
       services.getPlacementService().run();
     } catch (InterruptedException | ClosedByInterruptException _) {

@@ -55,6 +55,11 @@ public interface PartitionLog {
      */
     boolean needsNewEpoch();
 
+    /** Returns the room on the queue nodes that a commit needs. Does not block. */
+    default QueueSpace getSpace() {
+      return QueueSpace.AVAILABLE;
+    }
+
     /** Sets the receiver of this writer's events. Called once, before the first append. */
     void setListener(Listener listener);
 

@@ -1,5 +1,6 @@
 package io.lineal.queue.journal;
 
+import io.lineal.core.spi.QueueSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -42,4 +43,8 @@ public interface EntryStore {
    * its ledger, and an empty log has entry -1 of epoch 0.
    */
   EntryAddress getLastEntry(int partition);
+
+  default QueueSpace getSpace() {
+    return QueueSpace.AVAILABLE;
+  }
 }

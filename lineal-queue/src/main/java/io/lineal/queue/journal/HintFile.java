@@ -58,7 +58,7 @@ public final class HintFile implements Closeable {
     }
   }
 
-  void syncValue() {
+  public void syncValue() {
     try {
       file.getFD().sync();
     } catch (IOException e) {

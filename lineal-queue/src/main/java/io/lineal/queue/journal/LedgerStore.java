@@ -3,6 +3,7 @@ package io.lineal.queue.journal;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.Closeable;
 import java.io.IOException;
@@ -349,6 +350,11 @@ public final class LedgerStore implements EntryStore, Closeable {
   /** Returns true from a write that found no space until a segment is available again. */
   public boolean isFull() {
     return pool.isExhausted();
+  }
+
+  @Override
+  public QueueSpace getSpace() {
+    return pool.getSpace();
   }
 
   public JournalStatistics getStatistics() {

@@ -2,6 +2,7 @@ package io.lineal.queue.journal;
 
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.files.DurableFiles;
 import io.lineal.queue.journal.SegmentFormat.Header;
 import java.io.Closeable;
@@ -36,6 +37,9 @@ final class SegmentPool implements Closeable {
   private static final int MIN_SPARE_COUNT = 2;
   private static final int FILL_CHUNK_BYTES = 1 << 20;
   private static final int FILL_PAUSE_FACTOR = 3;
+
+  /** Stays free for ZooKeeper, without whose writes no log can be trimmed. */
+  private static final int RESERVED_BYTES = 16 << 20;
 
   /**
    * Surplus spares are deleted only when no spare was needed for this long. Under load they would
@@ -103,6 +107,15 @@ final class SegmentPool implements Closeable {
 
   boolean isExhausted() {
     return lastTakeFailed && spares.isEmpty();
+  }
+
+  /** A disk that has room for only two segments is not short of space while one is a spare. */
+  QueueSpace getSpace() {
+    int spareCount = spares.size();
+    if (!diskFull || spareCount >= Math.clamp(segments.size() - 1, 1, MIN_SPARE_COUNT)) {
+      return QueueSpace.AVAILABLE;
+    }
+    return spareCount > 0 ? QueueSpace.LOW : QueueSpace.CRITICAL;
   }
 
   /** Turns a segment that holds nothing of use into a spare. */
@@ -185,6 +198,9 @@ final class SegmentPool implements Closeable {
   private JournalSegment createSpare() throws IOException, InterruptedException {
     Path temporary = directory.resolve("spare.tmp");
     try (FileChannel channel = DirectIo.openForWriting(temporary)) {
+      // A failed attempt must not keep the disk's last blocks.
+      channel.truncate(0);
+      checkFreeSpace();
       for (long offset = 0; offset < SEGMENT_BYTES; ) {
         zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
         long startNanos = System.nanoTime();
@@ -203,6 +219,14 @@ final class SegmentPool implements Closeable {
     segment.loadHeader();
     segments.put(number, segment);
     return segment;
+  }
+
+  /** A file system that does not know its free space reports 0. */
+  private void checkFreeSpace() throws IOException {
+    long freeBytes = getDiskFreeBytes();
+    if (freeBytes > 0 && freeBytes < SEGMENT_BYTES + RESERVED_BYTES) {
+      throw new IOException("the disk has only " + freeBytes + " free bytes");
+    }
   }
 
   /** Leaves most of a slow disk to the journal's writes, unless the last spare has been taken. */

@@ -2,12 +2,12 @@ package io.lineal.queue.journal;
 
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
+import io.lineal.core.spi.QueueSpace;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -81,11 +81,15 @@ final class SegmentReclaimer {
     }
     List<JournalSegment> candidates = sealed.stream().filter(this::isRelocatable).toList();
     long liveBytes = candidates.stream().mapToLong(index::getLiveBytes).sum();
-    if ((long) candidates.size() * SEGMENT_BYTES <= 2 * liveBytes + TOLERATED_UNUSED_BYTES) {
-      return false;
-    }
-    return relocateEntries(
-        Collections.min(candidates, Comparator.comparingLong(index::getLiveBytes)), writer);
+    boolean isMostlyUnused =
+        (long) candidates.size() * SEGMENT_BYTES > 2 * liveBytes + TOLERATED_UNUSED_BYTES;
+    JournalSegment sparsest =
+        candidates.stream().min(Comparator.comparingLong(index::getLiveBytes)).orElse(null);
+    return sparsest != null
+        && (isMostlyUnused
+            || (pool.getSpace() != QueueSpace.AVAILABLE
+                && index.getLiveBytes(sparsest) < SEGMENT_BYTES / 2))
+        && relocateEntries(sparsest, writer);
   }
 
   private void recycleUnused(JournalWriter writer) throws IOException {

@@ -1,5 +1,6 @@
 package io.lineal.queue.ledger;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Read;
@@ -31,6 +32,10 @@ public final class LedgerClient {
   private final Map<Long, LedgerOperation> operations = new LinkedHashMap<>();
   private final NodeLink.Listener linkListener = new LinkListener();
   private volatile Set<String> reachableNodeIds = Set.of();
+
+  /** Of the reachable nodes. It is empty while all have space. */
+  private volatile Map<String, QueueSpace> spaceByNodeId = Map.of();
+
   private long lastOperationId;
   private boolean closed;
 
@@ -56,6 +61,23 @@ public final class LedgerClient {
   /** Returns the nodes that have proved their identity and have answered in the last 600 ms. */
   public Set<String> getReachableNodeIds() {
     return reachableNodeIds;
+  }
+
+  /**
+   * Returns the least space among the reachable majority of {@code ensemble} that has the most. It
+   * counts as available if there is no such majority. Thread-safe.
+   */
+  public QueueSpace getSpace(List<String> ensemble) {
+    Map<String, QueueSpace> spaces = spaceByNodeId;
+    return spaces.isEmpty()
+        ? QueueSpace.AVAILABLE
+        : ensemble.stream()
+            .filter(spaces::containsKey)
+            .map(spaces::get)
+            .sorted()
+            .skip(ensemble.size() / 2)
+            .findFirst()
+            .orElse(QueueSpace.AVAILABLE);
   }
 
   /** The caller must be the only writer that {@code ledgerId} ever has. */
@@ -170,6 +192,12 @@ public final class LedgerClient {
             .filter(NodeLink::isReachable)
             .map(NodeLink::getNodeId)
             .collect(Collectors.toUnmodifiableSet());
+    spaceByNodeId =
+        links.values().stream().allMatch(link -> link.getSpace() == QueueSpace.AVAILABLE)
+            ? Map.of()
+            : links.values().stream()
+                .filter(NodeLink::isReachable)
+                .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getSpace));
   }
 
   private final class LinkListener implements NodeLink.Listener {

@@ -1,5 +1,6 @@
 package io.lineal.queue.ledger;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public sealed interface LedgerMessage {
 
   /** The node returns it. */
   record Ping() implements LedgerMessage {}
+
+  /** The node sends it after a request if its space has changed. It is available at first. */
+  record SpaceReport(QueueSpace space) implements LedgerMessage {}
 
   /** Stores an entry. A fence stops it unless {@code isRecovery}. The reply is an AddResult. */
   record Add(long operationId, StoredEntry entry, boolean isRecovery) implements LedgerMessage {}

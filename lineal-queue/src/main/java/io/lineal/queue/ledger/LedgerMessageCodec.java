@@ -2,6 +2,7 @@ package io.lineal.queue.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.queue.ledger.LedgerMessage.Add;
@@ -14,6 +15,7 @@ import io.lineal.queue.ledger.LedgerMessage.Fenced;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
 import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.SpaceReport;
 import io.lineal.queue.ledger.LedgerMessage.Tail;
 import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 import io.lineal.queue.ledger.LedgerMessage.Welcome;
@@ -30,7 +32,7 @@ import java.util.UUID;
 
 /** A frame is {@code length:4 type:1 fields}, big-endian. Only a hello carries the version. */
 public final class LedgerMessageCodec {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** The largest reply to a read: just under the read's limit, and then the largest entry. */
   public static final int MAX_FRAME_BYTES =
@@ -49,6 +51,7 @@ public final class LedgerMessageCodec {
   private static final byte TAIL_REQUEST = 10;
   private static final byte TAIL = 11;
   private static final byte WELCOME = 12;
+  private static final byte SPACE_REPORT = 13;
 
   private LedgerMessageCodec() {}
 
@@ -83,6 +86,7 @@ public final class LedgerMessageCodec {
                 });
       }
       case Ping _ -> out.writeByte(PING);
+      case SpaceReport report -> writeText(out.writeByte(SPACE_REPORT), report.space().name());
       case Add add -> {
         out.writeByte(ADD).writeLong(add.operationId());
         writeEntry(out, add.entry());
@@ -140,6 +144,7 @@ public final class LedgerMessageCodec {
       case HELLO -> readHello(in);
       case WELCOME -> new Welcome(readHello(in), readDiskIds(in));
       case PING -> new Ping();
+      case SPACE_REPORT -> new SpaceReport(QueueSpace.valueOf(readText(in)));
       case ADD -> new Add(in.readLong(), readEntry(in), in.readBoolean());
       case FENCE -> new Fence(in.readLong(), in.readLong());
       case READ ->

@@ -2,6 +2,7 @@ package io.lineal.queue.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.EntryStore;
 import io.lineal.queue.ledger.LedgerMessage.Add;
@@ -15,6 +16,7 @@ import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
 import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.SpaceReport;
 import io.lineal.queue.ledger.LedgerMessage.Tail;
 import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 import java.io.IOException;
@@ -46,6 +48,7 @@ public final class LedgerSession {
   private final Executor recoveryExecutor;
   private final Consumer<LedgerMessage> output;
   private boolean verified;
+  private QueueSpace reportedSpace = QueueSpace.AVAILABLE;
 
   /**
    * Creates a session that has not seen its hello. Reads of the store block, so they run on the
@@ -99,6 +102,11 @@ public final class LedgerSession {
               () -> new Entries(read.operationId(), read.first().entryId(), readEntries(read)));
       default ->
           throw new IOException("unexpected message of type " + message.getClass().getSimpleName());
+    }
+    QueueSpace space = store.getSpace();
+    if (space != reportedSpace) {
+      reportedSpace = space;
+      output.accept(new SpaceReport(space));
     }
   }
 

@@ -2,9 +2,11 @@ package io.lineal.queue.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.SpaceReport;
 import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class NodeLink implements Network.Listener {
   private State state = State.DISCONNECTED;
   private Network.@Nullable Connection connection;
   private @Nullable Welcome welcome;
+  private QueueSpace space = QueueSpace.AVAILABLE;
   private long silentTicks;
   private long retryTicks;
 
@@ -68,6 +71,10 @@ final class NodeLink implements Network.Listener {
 
   boolean isReachable() {
     return isVerified() && silentTicks < UNREACHABLE_TICKS;
+  }
+
+  QueueSpace getSpace() {
+    return space;
   }
 
   void connect() {
@@ -138,6 +145,8 @@ final class NodeLink implements Network.Listener {
     if (isVerified()) {
       if (message instanceof Reply reply) {
         listener.handleReply(this, reply);
+      } else if (message instanceof SpaceReport report) {
+        space = report.space();
       }
     } else if (state == State.VERIFYING
         && message instanceof Welcome received
@@ -147,6 +156,7 @@ final class NodeLink implements Network.Listener {
         return;
       }
       welcome = received;
+      space = QueueSpace.AVAILABLE;
       state = State.VERIFIED;
       silentTicks = 0;
       requireNonNull(connection).confirmIdentity();

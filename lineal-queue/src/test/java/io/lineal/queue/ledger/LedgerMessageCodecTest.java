@@ -3,6 +3,7 @@ package io.lineal.queue.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -51,6 +52,7 @@ final class LedgerMessageCodecTest {
                 new LedgerMessage.Hello("cluster", text, new UUID(1, 2), "node"),
                 Map.of(text, number)),
             new LedgerMessage.Ping(),
+            new LedgerMessage.SpaceReport(flag ? QueueSpace.LOW : QueueSpace.CRITICAL),
             new LedgerMessage.Add(number, entry, flag),
             new LedgerMessage.Fence(number, ~number),
             new LedgerMessage.Read(number, address, 1, 2, flag),

@@ -81,6 +81,10 @@ public final class DataDirectory implements AutoCloseable {
     return monitoringEvents;
   }
 
+  public Path getCommittedPositionsFile() {
+    return root.resolve("committed-positions");
+  }
+
   public Path getStoreDirectory() {
     return root.resolve("store");
   }

@@ -1,0 +1,109 @@
+package io.lineal.queue;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.queue.journal.HintFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The highest position of each log that this storage node knows to be committed. It reveals a
+ * rollback of queue disks that no reachable queue node can see. A thread of its own stores it, so
+ * that a hung disk blocks no commit; an old value is still a lower bound. Thread-safe.
+ */
+final class CommittedPositions implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CommittedPositions.class);
+  private static final int VERSION = 1;
+  private static final long WRITE_INTERVAL_MILLIS = 50;
+  private static final int WRITES_PER_SYNC = 20;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private record Contents(String queueId, Map<Integer, Long> positions) {}
+
+  private static final SharedValue.Format<Contents> FORMAT =
+      new SharedValue.Format<>(
+          VERSION,
+          (output, contents) -> {
+            output.writeUTF(contents.queueId());
+            MetadataEncoding.writeList(
+                output,
+                contents.positions().entrySet(),
+                (out, entry) -> {
+                  out.writeInt(entry.getKey());
+                  out.writeLong(entry.getValue());
+                });
+          },
+          input -> {
+            Contents contents = new Contents(input.readUTF(), new HashMap<>());
+            MetadataEncoding.readList(input, in -> Map.entry(in.readInt(), in.readLong()))
+                .forEach(entry -> contents.positions().put(entry.getKey(), entry.getValue()));
+            return contents;
+          });
+
+  private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile @Nullable Thread writerThread;
+
+  /** Loads the positions that {@code path} has for {@code queueId}, and starts to store there. */
+  void openFile(Path path, UUID queueId) throws IOException {
+    HintFile file = new HintFile(path);
+    byte[] value = file.readValue();
+    Contents stored = value == null ? null : FORMAT.decode(value);
+    if (stored != null && stored.queueId().equals(queueId.toString())) {
+      stored.positions().forEach(this::raisePosition);
+    }
+    writerThread =
+        Thread.ofPlatform()
+            .name("committed-positions")
+            .daemon()
+            .start(() -> storeUntilClosed(file, queueId));
+  }
+
+  /** Returns 0 if no entry is known. */
+  long getPosition(int partition) {
+    return positions.getOrDefault(partition, 0L);
+  }
+
+  void raisePosition(int partition, long position) {
+    positions.merge(partition, position, Math::max);
+  }
+
+  private void storeUntilClosed(HintFile file, UUID queueId) {
+    try (file) {
+      Map<Integer, Long> written = Map.of();
+      Map<Integer, Long> synced = written;
+      boolean isLastRound = false;
+      for (long round = 1; !isLastRound; round++) {
+        isLastRound = closed.await(WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        if (!written.equals(positions)) {
+          written = new HashMap<>(positions);
+          file.writeValue(FORMAT.encode(new Contents(queueId.toString(), written)));
+        }
+        if ((isLastRound || round % WRITES_PER_SYNC == 0) && !synced.equals(written)) {
+          file.syncValue();
+          synced = written;
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("Stopped storing the committed positions", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    Thread thread = writerThread;
+    if (thread != null) {
+      Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+    }
+  }
+}
