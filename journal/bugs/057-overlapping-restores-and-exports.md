@@ -27,3 +27,4 @@ A restored tombstone has the generation's first version instead of its second.
 ## Tests
 
 `RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`, `BulkExporterTest.refusesSecondExportToAFileThatIsBeingWritten`.
+With a tombstone restored in two writes again, the first fails on the tombstone's version.

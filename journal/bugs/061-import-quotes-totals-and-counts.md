@@ -29,3 +29,4 @@ After such a failure the record is now read, and the row counts as imported if i
 ## Tests
 
 `BulkImporterTest`: `quotesThatMayBeValuesOfTsvStopImportBeforeAnyWrite`, `rowOfTotalsIsImportedWithAWarning`, `rowWhoseReplyWasLostIsSkippedOnlyIfAnotherRecordHasItsKey`.
+`lateStopNamesTheFirstRowThatHasLostItsQuotes` fails without the addition to the message.

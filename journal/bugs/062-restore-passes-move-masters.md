@@ -30,3 +30,4 @@ Updates of later passes load their record at the master, as any write that names
 ## Tests
 
 `RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`, `RestorePointTest.namesASiteThatWasRemovedWithinTheChain`, `RestorePassTest`.
+`RestorePassTest` fails if inactive sites may be chosen.

@@ -27,3 +27,4 @@ A full backup starts one round trip later, and 10 s later if a site is unreachab
 ## Tests
 
 `RestoreFaultTest.fullBackupHasNoValueThatAnotherSiteDeletedBeforeItsStart`, `BucketsTest`.
+Without the shutdown hook and the deletion of stale directories, both cases of `splitsWithinTheDescriptorLimitAndLeavesNoFileAfterASignal` fail.

@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools. 660 s after a full handshake, a
 
 **Fix.** It does now, and the queue's ledger port, which has the same TLS context, asks it too. It costs nothing.
 
-**Test.** `ReloadTest.sessionProvesNoNodeOnceItsCertificateHasExpired`. It passes the time as an argument, which the old method did not take, so it was not run on the old code.
+**Test.** `ReloadTest.sessionProvesNoNodeOnceItsCertificateHasExpired`. It fails with the comparison of the dates removed. It passes the time as an argument, and resumes no real session.

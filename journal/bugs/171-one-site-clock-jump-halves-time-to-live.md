@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools, from a lead: records with 120 s
 
 A site now has one vote. [The design](044-wrong-clock-at-one-site.md) has the fix and its cost.
 
-**Test.** `ExpiryScenarioTest.stepOfOneOfTwoSitesChangesNoExpiry`.
+**Test.** `ExpiryScenarioTest.stepOfOneOfTwoSitesChangesNoExpiry`. With a vote for every local peer again, it fails with a wrong expiry time.
