@@ -62,9 +62,7 @@ final class RestoreScenario {
     int nextSite = (site + 1) % context.config.sites().size();
     NodeScenarios.killLeader(context, nextSite);
     takeBackup(nextSite);
-    context.addFinalCheck(
-        () ->
-            checkRestore(time, new RestoreCheck(recorder.getCalls(), earliestNanos, latestNanos)));
+    context.addFinalCheck(() -> checkRestore(time, earliestNanos, latestNanos));
   }
 
   private void takeBackup(int site) throws IOException, InterruptedException {
@@ -75,14 +73,16 @@ final class RestoreScenario {
         result.increment().manifest().eventCount());
   }
 
-  private void checkRestore(Instant time, RestoreCheck check)
+  private void checkRestore(Instant time, long earliestNanos, long latestNanos)
       throws IOException, InterruptedException {
+    RestoreCheck check = new RestoreCheck(recorder.getCalls(), earliestNanos, latestNanos);
     context.log.printProgress("Restoring into a new cluster");
     RestorePoint point = RestorePoint.select(backupDirectory, time);
     Map<Key, VersionedRecord> restored = restoreIntoNewCluster(point);
     Map<Key, VersionedRecord> selected = new HashMap<>();
     point.readRecords(backupDirectory, record -> selected.put(record.getKey(), record));
     selected.values().forEach(calls::addRead);
+    calls.addHashReads(restored, earliestNanos, latestNanos);
     context.addViolations(check.findViolations(selected, restored));
     context.addCount("restored_records", restored.size());
   }

@@ -128,6 +128,10 @@ public final class Recorder {
         endpoint.sendMultiRead(keys, level, cookie));
   }
 
+  List<HashCall> getHashCalls() {
+    return List.copyOf(hashCalls);
+  }
+
   void addHashCall(HashCall call) {
     hashCalls.add(call);
   }

@@ -1,15 +1,21 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
+import io.lineal.check.history.HashCall;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
+import io.lineal.check.history.Response.Outcome;
 import io.lineal.client.VersionedRecord;
 import io.lineal.cluster.fault.Concurrently;
+import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The calls that the restore scenario adds to the history. */
 public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
@@ -33,7 +39,7 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
   public void addRead(VersionedRecord record) {
     String key = record.getKey().toString();
     if (KeyClass.HASH.containsKey(key) || KeyClass.COUNTER.containsKey(key)) {
-      return; // Hash commands report no versions, so the key has no timeline.
+      return; // Hash commands report no versions; see addHashReads.
     }
     long nowNanos = recorder.getElapsedNanos();
     recorder.addCall(
@@ -47,6 +53,30 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
             nowNanos,
             nowNanos,
             JavaEndpoint.convertRecord(record)));
+  }
+
+  /**
+   * Records what {@code restored} has for each key of the hash commands as a {@code HGETALL}
+   * between the two times, so that the check must find its order among those commands.
+   */
+  public void addHashReads(
+      Map<Key, VersionedRecord> restored, long earliestNanos, long latestNanos) {
+    for (String key : recorder.getHashCalls().stream().map(HashCall::getKey).distinct().toList()) {
+      VersionedRecord record = restored.get(Key.of(key));
+      Map<String, String> fields = record == null ? Map.of() : new TreeMap<>(record.toMap());
+      List<String> reply =
+          fields.entrySet().stream()
+              .flatMap(field -> Stream.of(field.getKey(), field.getValue()))
+              .toList();
+      recorder.addHashCall(
+          new HashCall(
+              0,
+              List.of("HGETALL", key),
+              earliestNanos,
+              latestNanos,
+              Outcome.OK,
+              reply.toString()));
+    }
   }
 
   private void writeRecords(Function<String, Request> createRequest)
