@@ -28,9 +28,10 @@ A file that lists the other cluster's addresses still leads to that cluster. Not
 
 `placement` is 4; 2 and 3 are read. An empty site's first contact waits for a connection in each direction.
 
-An emptied site's file must now have current addresses of one other site. A tester showed that 0.2.0 could do without, because the others dialed it. That is indistinguishable from the bug, so it stays:
-the site remains `JOINING`, and its nodes log the cause after 15 s.
+This first broke a case that 0.2.0 handled, as a tester showed: an emptied site whose file had outdated addresses of all other sites stayed `JOINING`, although they dialed it. To the node, that is indistinguishable from the bug.
+The operator's file tells the two apart. So `site rebuild` now reads the cluster's ID from the other sites of its own file, if the empty site knows none and they agree, and stores it there (`set-cluster-id`).
+With `--address`, or an outdated file for the command too, the site still waits, and its nodes log the cause after 15 s.
 
 ## Tests
 
-`PeerSessionTest.nodeWithoutAClusterIdTakesMessagesOnlyFromASiteThatItHasDialed`, and `NodeAddressTest.nodeWithoutAReplicaKnowsItsClusterId`.
+`PeerSessionTest.nodeWithoutAClusterIdTakesMessagesOnlyFromASiteThatItHasDialed`, `NodeAddressTest.nodeWithoutAReplicaKnowsItsClusterId`, and `SiteTakeoverCommandTest.checkRebuildSendsClusterId`.

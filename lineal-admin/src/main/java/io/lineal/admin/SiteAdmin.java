@@ -47,6 +47,7 @@ public final class SiteAdmin {
   /** Returns once the site masters nothing, and every other site knows the new masters. */
   public SiteReport drainSite() throws IOException {
     requireOtherSite();
+    requireOpen(fetchReport());
     return runOrder(new DrainSite(), State.SERVING::equals, State.DRAINED::equals, State.DRAINING);
   }
 
@@ -54,7 +55,16 @@ public final class SiteAdmin {
     return runOrder(
         new UndrainSite(),
         state -> state.isServing() && state != State.SERVING,
-        State.SERVING::equals);
+        state -> state == State.SERVING || state == State.RESTORING);
+  }
+
+  /** A restore needs every site as a master, so a closed cluster is not drained. */
+  static void requireOpen(SiteReport report) throws IOException {
+    if (report.hasPartitionIn(State.RESTORING)) {
+      throw new IOException(
+          "%s cannot be drained or removed until the restore has finished"
+              .formatted(report.site()));
+    }
   }
 
   /** F11: lets the site serve without an answer from the other sites, until it stops again. */
@@ -69,7 +79,7 @@ public final class SiteAdmin {
   public SiteReport rebuildSite() throws IOException {
     requireOtherSite();
     return runOrder(
-        new RebuildSite(), State.LOST::equals, State::isServing, State.EXPORTING, State.REBUILDING);
+        new RebuildSite(), State.LOST::equals, State::hasJoined, State.EXPORTING, State.REBUILDING);
   }
 
   public SiteReport fetchReport() throws IOException {
@@ -137,6 +147,11 @@ public final class SiteAdmin {
           "%s cannot be rebuilt: earlier rebuilds have used up the versions of this restore.generation; back up another site, and restore into a new cluster"
               .formatted(report.site()));
     }
+    if (states.contains(State.SOURCELESS)) {
+      throw new IOException(
+          "%s cannot be rebuilt: all other sites are still being added, and lack records; start it on its earlier disks, or restore a backup into a new cluster"
+              .formatted(report.site()));
+    }
     if (states.stream().anyMatch(needsOrder)) {
       nodes.sendCommand(command);
     }
@@ -156,7 +171,11 @@ public final class SiteAdmin {
   }
 
   private PartitionReport describeCondition(int partition, SiteCondition condition) {
-    State state = State.valueOf(condition.state().name());
+    // A drain stops a restore, so it is the more useful of the two states.
+    State state =
+        condition.state() == SiteCondition.State.RESTORING && condition.drainOrdered()
+            ? State.DRAINING
+            : State.valueOf(condition.state().name());
     return new PartitionReport(
         partition,
         state,

@@ -77,7 +77,7 @@ public final class SiteConnections implements AutoCloseable {
     clientsBySite.values().forEach(LinealClient::close);
   }
 
-  private boolean isReachable(SiteConfig site) throws IOException {
+  boolean isReachable(SiteConfig site) throws IOException {
     try {
       var _ = getClient(site);
       return true;

@@ -10,26 +10,27 @@ import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
-import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.admin.MembershipCommand.SetClusterId;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
 import io.lineal.security.Identity;
 import io.lineal.security.SecurityDirectory;
-import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +49,7 @@ public record SiteMembershipAdmin(
   private static final Duration ADMISSION_TIMEOUT = SiteCommand.Add.VALIDITY.plusSeconds(2);
 
   private static final List<State> LOST_STATES =
-      List.of(State.LOST, State.EXHAUSTED, State.RETIRED);
+      List.of(State.LOST, State.EXHAUSTED, State.SOURCELESS, State.RETIRED);
 
   /**
    * Adds a site whose nodes run on empty disks, and returns once it serves and its leaders are
@@ -74,9 +75,20 @@ public record SiteMembershipAdmin(
                   .formatted(site.name(), other.getSiteName(other.getSite())));
         }
       }
+      checkFormerSites(
+          site.name(),
+          client.getSiteNames(),
+          members.former(),
+          others.stream().map(LinealClient::getSiteNames).toList());
       for (LinealClient other : others) {
         new NodeAdmin(other, onProgress).registerSite(site);
       }
+      Set<Integer> origins =
+          fetchReports(others).entrySet().stream()
+              .filter(entry -> entry.getValue().hasJoined())
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toSet());
+      AdditionProgress progress = new AdditionProgress(client, origins, onProgress);
       return runChange(
           client,
           report -> {
@@ -89,17 +101,53 @@ public record SiteMembershipAdmin(
               new NodeAdmin(others.getFirst(), onProgress).registerSite(site);
               new SiteNodes(others.getFirst().getAdmin()).sendCommand(new AddSite(site.id()));
             }
-            return report.isServing() && areLeadersHealthy(client);
+            return report.hasJoined() && progress.isFinished();
           });
     }
   }
 
-  private static boolean areLeadersHealthy(LinealClient client) throws IOException {
-    return new SiteNodes(client.getAdmin())
-        .fetchStatuses().stream()
-            .flatMap(NodeStatus::streamReplicas)
-            .filter(ReplicaStatus::leader)
-            .allMatch(ReplicaStatus::healthy);
+  /** A site that was taken over may rejoin, which it cannot if the new site has no name for it. */
+  static void checkFormerSites(
+      String newSite, List<String> names, Set<Integer> formerIds, List<List<String>> otherNames)
+      throws IOException {
+    for (int id : formerIds) {
+      if (!SiteNames.hasSite(names, id)
+          && otherNames.stream().allMatch(other -> SiteNames.hasSite(other, id))) {
+        throw new IOException(
+            "%s was first started with a configuration that lacks the former site %s; empty its data directories, or finish `site remove` of that site first"
+                .formatted(newSite, otherNames.getFirst().get(id)));
+      }
+    }
+  }
+
+  /**
+   * N5: tells the site of {@code client} the ID of the other configured sites' cluster, if it knows
+   * none. Its nodes then trust the sites that dial them, even if their own file is outdated.
+   */
+  public void sendClusterId(LinealClient client) throws IOException {
+    if (client.getClusterId() != 0) {
+      return;
+    }
+    Set<Long> clusterIds = new HashSet<>();
+    try (SiteConnections connections = new SiteConnections(connector)) {
+      for (SiteConfig site : config.sites()) {
+        if (site.id() != client.getSite() && connections.isReachable(site)) {
+          clusterIds.add(connections.getClient(site).getClusterId());
+        }
+      }
+    }
+    clusterIds.remove(0L);
+    if (clusterIds.size() == 1) {
+      SetClusterId command = new SetClusterId(clusterIds.iterator().next());
+      // A node that has only just started cannot store it yet.
+      var _ =
+          Polling.waitUntil(
+              timeout,
+              () -> {
+                new SiteNodes(client.getAdmin()).sendCommand(command);
+                return client.getClusterId() != 0;
+              });
+    }
   }
 
   /** Drains a site, and returns once it has left and every other site has forgotten its nodes. */
@@ -116,6 +164,7 @@ public record SiteMembershipAdmin(
             runChange(
                 client,
                 report -> {
+                  SiteAdmin.requireOpen(report);
                   orderRemoval(client, report);
                   return report.hasPartitionIn(State.JOINING)
                       ? staysAbsent(site, others)

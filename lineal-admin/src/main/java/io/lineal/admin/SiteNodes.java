@@ -4,7 +4,7 @@ import io.lineal.client.Admin;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.protocol.Status;
-import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class SiteNodes {
     this.admin = admin;
   }
 
-  void sendCommand(ReplicaCommand command) {
+  void sendCommand(AdminCommand command) {
     var _ = awaitAnswers(callAllNodes(node -> admin.runCommandAsync(node, command)));
   }
 

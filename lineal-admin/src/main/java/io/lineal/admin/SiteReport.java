@@ -36,6 +36,7 @@ public record SiteReport(
     RESTORING,
     LOST,
     EXHAUSTED,
+    SOURCELESS,
     EXPORTING,
     REBUILDING,
     RETIRED,
@@ -43,6 +44,11 @@ public record SiteReport(
 
     boolean isServing() {
       return this == SERVING || this == DRAINING || this == DRAINED || this == LEAVING;
+    }
+
+    /** Returns true if the partition serves, or would if the cluster were not closed (W7). */
+    boolean hasJoined() {
+      return isServing() || this == RESTORING;
     }
   }
 
@@ -126,6 +132,11 @@ public record SiteReport(
   @JsonIgnore
   public boolean isServing() {
     return partitions.stream().allMatch(partition -> partition.state.isServing());
+  }
+
+  /** Returns true if every partition answers requests, or waits only for the end of a restore. */
+  boolean hasJoined() {
+    return partitions.stream().allMatch(partition -> partition.state.hasJoined());
   }
 
   /** Returns one line, such as {@code us-west: 1 SERVING, 3 REBUILDING (40%)}. */

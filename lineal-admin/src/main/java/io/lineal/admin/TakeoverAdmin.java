@@ -5,10 +5,12 @@ import io.lineal.admin.SiteReport.State;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.TakeoverCondition.Reason;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
+import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +36,7 @@ public final class TakeoverAdmin {
           State.LEADERLESS,
           State.LOST,
           State.EXHAUSTED,
+          State.SOURCELESS,
           State.EXPORTING,
           State.REBUILDING,
           State.RETIRED);
@@ -62,7 +65,7 @@ public final class TakeoverAdmin {
     List<String> lostSites =
         siteNames.stream().map(name -> config.getSite(name).name()).distinct().toList();
     try (SiteConnections connections = new SiteConnections(connector)) {
-      return new Run(lostSites, connectToSurvivors(connections, lostSites)).awaitEnd();
+      return new Run(lostSites, connections, connectToSurvivors(connections, lostSites)).awaitEnd();
     }
   }
 
@@ -95,14 +98,16 @@ public final class TakeoverAdmin {
   /** One execution of the command. */
   private final class Run {
     private final List<String> lostSites;
+    private final SiteConnections connections;
     private final List<LinealClient> clients;
     private final SequencedMap<LinealClient, SiteReport> survivors = new LinkedHashMap<>();
     private final TakeoverProgress progress;
     private long lastAcceptedNanos = System.nanoTime();
     private String summary = "";
 
-    private Run(List<String> lostSites, List<LinealClient> clients) {
+    private Run(List<String> lostSites, SiteConnections connections, List<LinealClient> clients) {
       this.lostSites = lostSites;
+      this.connections = connections;
       this.clients = clients;
       List<String> siteNames = clients.getFirst().getSiteNames();
       this.progress =
@@ -133,6 +138,13 @@ public final class TakeoverAdmin {
 
     private boolean advanceTakeover() throws IOException {
       fetchReports();
+      if (progress.hasStarted()) {
+        long startNanos = System.nanoTime();
+        for (String site : lostSites) {
+          retireIfReachable(site);
+        }
+        lastAcceptedNanos += System.nanoTime() - startNanos;
+      }
       String refusal = findRefusal();
       if (refusal == null && progress.isFinished()) {
         return true;
@@ -154,6 +166,22 @@ public final class TakeoverAdmin {
                 + refusal);
       }
       return false;
+    }
+
+    /**
+     * F10: a site that is only cut off from the survivors cannot hear of its fence from them. If
+     * this host reaches it, it stops serving before the successors start.
+     */
+    private void retireIfReachable(String site) throws IOException {
+      try {
+        LinealClient client = connections.getClient(config.getSite(site));
+        if (client.getClusterId() == clients.getFirst().getClusterId()) {
+          new SiteNodes(client.getAdmin())
+              .sendCommand(new RetireSite(progress.listFenceIncarnations(site)));
+        }
+      } catch (RefusedException | ConfigException _) {
+        // The site is down, or its addresses belong to other nodes by now.
+      }
     }
 
     private void fetchReports() throws IOException {
@@ -205,7 +233,7 @@ public final class TakeoverAdmin {
 
     private Map.Entry<LinealClient, SiteReport> selectProposer() {
       return survivors.entrySet().stream()
-          .filter(entry -> entry.getValue().isServing())
+          .filter(entry -> entry.getValue().hasJoined())
           .findFirst()
           .orElseGet(survivors::firstEntry);
     }

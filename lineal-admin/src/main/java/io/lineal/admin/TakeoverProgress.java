@@ -55,6 +55,19 @@ record TakeoverProgress(
         .toList();
   }
 
+  /** Returns, by partition, the incarnation of the fence of {@code site}, or 0 if it has none. */
+  List<Integer> listFenceIncarnations(String site) {
+    int[] incarnations = new int[partitionCount];
+    streamPartitions()
+        .flatMap(this::streamTakeovers)
+        .filter(report -> report.site().equals(site))
+        .forEach(
+            report ->
+                incarnations[report.partition()] =
+                    Math.max(incarnations[report.partition()], report.incarnation()));
+    return IntStream.of(incarnations).boxed().toList();
+  }
+
   private boolean isWritable(PartitionReport partition) {
     return isFenced(partition)
         && streamTakeovers(partition).noneMatch(report -> report.step() == Step.FENCED);

@@ -10,11 +10,13 @@ import java.util.function.IntFunction;
  * {@code lastSequence} and {@code lastCommitMillis} may be lost. Those two and {@code successor}
  * are valid after the step {@code FENCED}.
  *
+ * @param incarnation that of the fence, which replaces all earlier ones of {@code site}
  * @param lastCommitMillis on the lost site's wall clock; 0 if no such time is known
  */
 public record TakeoverReport(
     int partition,
     String site,
+    int incarnation,
     String successor,
     long lastSequence,
     long lastCommitMillis,
@@ -27,6 +29,7 @@ public record TakeoverReport(
                 new TakeoverReport(
                     partition,
                     siteNames.apply(lost.site()),
+                    lost.incarnation(),
                     siteNames.apply(lost.successorSite()),
                     lost.lastSequence(),
                     lost.lastCommitMillis(),

@@ -1,12 +1,15 @@
 package io.lineal.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.admin.SiteReport.PartitionReport;
 import io.lineal.admin.SiteReport.State;
 import io.lineal.core.TakeoverCondition.Step;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** When {@code site takeover} and {@code site remove} of north end, by the other sites' reports. */
@@ -14,6 +17,22 @@ class SiteChangeProgressTest {
   private static final int NORTH = 2;
   private static final List<Integer> WITH_NORTH = List.of(0, 1, NORTH);
   private static final List<Integer> WITHOUT_NORTH = List.of(0, 1);
+
+  @Test
+  void newSiteMustKnowASiteThatMayRejoin() throws IOException {
+    List<String> names = List.of("west", "east", "", "south");
+    Set<Integer> formerIds = Set.of(2);
+    List<String> afterTakeover = List.of("west", "east", "north");
+    List<String> afterRemoval = List.of("west", "east", "");
+
+    assertThatThrownBy(
+            () ->
+                SiteMembershipAdmin.checkFormerSites(
+                    "south", names, formerIds, List.of(afterTakeover, afterTakeover)))
+        .hasMessageContaining("lacks the former site north");
+    SiteMembershipAdmin.checkFormerSites(
+        "south", names, formerIds, List.of(afterTakeover, afterRemoval));
+  }
 
   @Test
   void takeoverWaitsForAServingSiteButNotForACopyingOne() {
@@ -82,7 +101,7 @@ class SiteChangeProgressTest {
         partition,
         state,
         WITHOUT_NORTH,
-        new TakeoverReport(partition, "north", "west", 1, 1, step));
+        new TakeoverReport(partition, "north", 1, "west", 1, 1, step));
   }
 
   private static PartitionReport createPartition(

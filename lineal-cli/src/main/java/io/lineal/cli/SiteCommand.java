@@ -1,16 +1,19 @@
 package io.lineal.cli;
 
 import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteMembershipAdmin;
 import io.lineal.admin.SiteReport;
 import io.lineal.admin.SiteReport.Loss;
 import io.lineal.admin.SiteReport.PartitionReport;
 import io.lineal.admin.TakeoverReport;
 import io.lineal.client.LinealClient;
+import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -49,15 +52,18 @@ final class SiteCommand {
         defaultValue = "1h",
         description =
             "How long to wait for the end. An order that the site has accepted stays in effect. Default: ${DEFAULT-VALUE}.")
-    private Duration waitTimeout;
+    Duration waitTimeout;
 
     abstract SiteReport runOrder(SiteAdmin admin) throws IOException;
+
+    void prepareOrder(LinealClient client) throws IOException {}
 
     @Override
     final int runWith(LinealClient client) throws IOException {
       if (!cluster.namesSite()) {
         throw new IllegalArgumentException("Specify the site with --site or --address");
       }
+      prepareOrder(client);
       SiteReport report = runOrder(new SiteAdmin(client, waitTimeout, this::printMessage));
       printResult(report, formatReport(report));
       return ExitCode.OK;
@@ -109,6 +115,16 @@ final class SiteCommand {
           "Refills a site that has lost its data from the other sites, and discards the writes"
               + " that only it had.")
   static final class Rebuild extends Order {
+    @Override
+    void prepareOrder(LinealClient client) throws IOException {
+      Optional<ClusterConfig> config = cluster.readConfig();
+      if (config.isPresent()) {
+        new SiteMembershipAdmin(
+                config.get(), cluster::connectToSite, waitTimeout, this::printMessage)
+            .sendClusterId(client);
+      }
+    }
+
     @Override
     SiteReport runOrder(SiteAdmin admin) throws IOException {
       return admin.rebuildSite();

@@ -46,7 +46,7 @@ public final class RefusedException extends LinealException {
       case QUEUE_FULL -> "the site's queue is at its size limit";
       case DEADLINE_EXCEEDED -> "the timeout expired before the request was served";
       case VERSION_NOT_FOUND -> "the minimum version has not been committed";
-      case TOO_LARGE -> "the record would exceed a size limit";
+      case TOO_LARGE -> "the record would exceed a size limit, or its key has no versions left";
       case FORBIDDEN -> "the identity may not make the request";
       case RESTORING ->
           "a restore into this cluster has not finished; if it was interrupted, run `lineal restore"

@@ -221,7 +221,6 @@ final class ClusterPlanner {
         machine.coreCount() >= MIN_CORES_FOR_TWO_THREADS ? 2 : 1,
         defaults.batchInterval(),
         roundDownToMebibytes(cacheBytes),
-        defaults.importsByValue(),
         roundDownToMebibytes(heapBytes / 8),
         defaults.copyBytesPerSecond(),
         defaults.appendInterval(),

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The tuning that all nodes share. docs/configuration.md describes each key.
@@ -28,7 +29,6 @@ public record Settings(
     int storageThreads,
     Duration batchInterval,
     long cacheBytes,
-    boolean importsByValue,
     long historyBytes,
     long copyBytesPerSecond,
     Duration appendInterval,
@@ -84,11 +84,6 @@ public record Settings(
           // turn it on when the cores are shared and scarce. See journal/threading-and-batching.md.
           Duration.ZERO,
           Units.GIB,
-          // Imports by reference save 8% of CPU and 70% of disk writes at five sites. They are off
-          // because a site then needs the origin to recover its imports, and loses them if that is
-          // destroyed. Turn them on when all sites share one disk, as in a benchmark on one
-          // machine. See journal/imports-by-reference.md.
-          /* importsByValue= */ true,
           256 * Units.MIB,
           64 * Units.MIB,
           Duration.ofMillis(8),
@@ -135,11 +130,11 @@ public record Settings(
       throw new ConfigException(
           "unknown setting '%s'; expected one of %s".formatted(key, toMap().keySet()));
     }
+    checkImportMode(getValue(values, IMPORTS));
     return new Settings(
         Units.parseInteger(getValue(values, THREADS)),
         Units.parseDuration(getValue(values, BATCH_INTERVAL)),
         Units.parseSize(getValue(values, CACHE_SIZE)),
-        parseImportsByValue(getValue(values, IMPORTS)),
         Units.parseSize(getValue(values, HISTORY_SIZE)),
         Units.parseSize(getValue(values, COPY_BANDWIDTH)),
         Units.parseDuration(getValue(values, APPEND_INTERVAL)),
@@ -177,7 +172,7 @@ public record Settings(
     values.put(THREADS, Integer.toString(storageThreads));
     values.put(BATCH_INTERVAL, Units.formatDuration(batchInterval));
     values.put(CACHE_SIZE, Units.formatSize(cacheBytes));
-    values.put(IMPORTS, importsByValue ? "value" : "reference");
+    values.put(IMPORTS, "value");
     values.put(HISTORY_SIZE, Units.formatSize(historyBytes));
     values.put(COPY_BANDWIDTH, Units.formatSize(copyBytesPerSecond));
     values.put(APPEND_INTERVAL, Units.formatDuration(appendInterval));
@@ -200,13 +195,11 @@ public record Settings(
     return Objects.requireNonNull(values.get(key));
   }
 
-  private static boolean parseImportsByValue(String text) {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
-      case "reference" -> false;
-      case "value" -> true;
-      default ->
-          throw new ConfigException("expected reference or value, but found '%s'".formatted(text));
-    };
+  /** Both values mean {@code value}: imports by reference could lose applied writes. */
+  private static void checkImportMode(String text) {
+    if (!Set.of("reference", "value").contains(text.strip().toLowerCase(Locale.ROOT))) {
+      throw new ConfigException("expected reference or value, but found '%s'".formatted(text));
+    }
   }
 
   private static void checkSize(String key, long bytes) {

@@ -151,7 +151,7 @@ class ClusterConfigTest {
     config.write(file);
 
     assertThat(ClusterConfig.read(file)).isEqualTo(config);
-    assertThat(config.settings().importsByValue()).isFalse();
+    assertThat(config.settings().toMap()).containsEntry(Settings.IMPORTS, "value");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.SiteSet;
 import java.time.Duration;
+import java.util.List;
 
 /** An operator's command to a site. A replica ignores one that does not apply to its state. */
 public sealed interface SiteCommand {
@@ -43,4 +44,7 @@ public sealed interface SiteCommand {
 
   /** K1: declares {@code lostSites} lost. Any surviving site accepts this command. */
   record Takeover(SiteSet lostSites) implements SiteCommand {}
+
+  /** F10: tells a cut-off site the incarnation of its fence by partition, or 0 for no fence. */
+  record Retire(List<Integer> incarnations) implements SiteCommand {}
 }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param progress the completed fraction of a drain or a rebuild
  * @param awaitedSites the other sites without which the state does not advance
  * @param lostRanges the writes that this site's rebuilds may have lost
+ * @param drainOrdered true if the site is drained or draining, which {@code RESTORING} hides
  * @param activeSites the sites that have joined and take part, this one included
  * @param inactiveSites the former sites
  */
@@ -25,6 +26,7 @@ public record SiteCondition(
     List<Integer> awaitedSites,
     List<LostRange> lostRanges,
     RestorePhase restorePhase,
+    boolean drainOrdered,
     List<Integer> activeSites,
     List<Integer> inactiveSites,
     TakeoverCondition takeover) {
@@ -38,6 +40,7 @@ public record SiteCondition(
           List.of(),
           List.of(),
           RestorePhase.NONE,
+          false,
           List.of(),
           List.of(),
           TakeoverCondition.UNKNOWN);
@@ -59,6 +62,8 @@ public record SiteCondition(
     LOST,
     /** C5: like {@link #LOST}, but the cluster's generation has no versions left for a rebuild. */
     EXHAUSTED,
+    /** A3: like {@link #LOST}, but all other sites are still being added, so none is a source. */
+    SOURCELESS,
     EXPORTING,
     REBUILDING,
     RETIRED
@@ -86,6 +91,7 @@ public record SiteCondition(
             .filter(range -> range.site() == site && range.kind() != LostRange.Kind.EMPTY_REJOIN)
             .toList(),
         membership.getRestorePhase(),
+        member.isDrainOrdered(),
         membership.getActiveSites(SiteSet.EMPTY).toList(),
         membership.getInactiveSites().toList(),
         TakeoverCondition.UNKNOWN);
@@ -109,6 +115,7 @@ public record SiteCondition(
         awaitedSites,
         lostRanges,
         restorePhase,
+        drainOrdered,
         activeSites,
         inactiveSites,
         takeover);
@@ -122,6 +129,7 @@ public record SiteCondition(
         newAwaitedSites,
         lostRanges,
         restorePhase,
+        drainOrdered,
         activeSites,
         inactiveSites,
         takeover);
@@ -135,6 +143,7 @@ public record SiteCondition(
         awaitedSites,
         lostRanges,
         restorePhase,
+        drainOrdered,
         activeSites,
         inactiveSites,
         newTakeover);
@@ -154,6 +163,7 @@ public record SiteCondition(
       case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
       case EXHAUSTED ->
           "this site has lost the partition's data, and no versions are left for a rebuild";
+      case SOURCELESS -> "this site has lost the partition's data, and no other site has all of it";
       case EXPORTING -> "sending the log to the other sites before the rebuild";
       case REBUILDING -> "rebuilding from the other sites";
       case RETIRED -> "these disks are from before a rebuild or takeover of this site";

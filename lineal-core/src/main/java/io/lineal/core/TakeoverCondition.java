@@ -41,10 +41,17 @@ public record TakeoverCondition(
   }
 
   /**
-   * A site that is declared lost. The other components are valid after {@link Step#FENCED}.
+   * A site that is declared lost. The components after {@code step} are valid after {@link
+   * Step#FENCED}.
    *
+   * @param incarnation K2: that of the fence, which replaces all earlier ones
    * @param lastSequence see {@link io.lineal.core.format.LostRange}
    */
   public record LostSite(
-      int site, Step step, int successorSite, long lastSequence, long lastCommitMillis) {}
+      int site,
+      int incarnation,
+      Step step,
+      int successorSite,
+      long lastSequence,
+      long lastCommitMillis) {}
 }

@@ -238,6 +238,7 @@ public final class TestNode implements NodeView, AutoCloseable {
                 List.of(),
                 List.of(),
                 RestorePhase.NONE,
+                /* drainOrdered= */ false,
                 List.of(),
                 List.of(),
                 TakeoverCondition.UNKNOWN),

@@ -12,6 +12,7 @@ import io.lineal.frontend.NodeView;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
@@ -27,6 +28,7 @@ import io.lineal.protocol.admin.ReplicaCommand.RebuildReplica;
 import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
 import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
+import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
@@ -141,6 +143,12 @@ final class NodeServices implements NodeRouter.Control, NodeView {
           replicas.submitCommand(new SiteCommand.CheckTakeover(findSites(siteNames)));
       case TakeOverSites(List<String> siteNames) ->
           replicas.submitCommand(new SiteCommand.Takeover(findSites(siteNames)));
+      case RetireSite(List<Integer> incarnations) -> {
+        int partitionCount = config.partitionCount();
+        Limits.checkRange(
+            "the number of incarnations", incarnations.size(), partitionCount, partitionCount);
+        replicas.submitCommand(new SiteCommand.Retire(incarnations));
+      }
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.protocol.Operation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 is rebuilt while the only other replica that has one of its inserts is stopped. */
 class LostInsertScenarioTest extends ScriptedScenario {
@@ -38,9 +37,6 @@ class LostInsertScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 95: a replica hides a record of a lost range, but does not remove it",
-      withExceptions = AssertionError.class)
   void lostInsertIsRemovedFromTheDisk() {
     environment.loop.runFor(600 * SECOND);
 

@@ -84,6 +84,7 @@ final class Node {
             disk,
             device,
             this::checkStoredRecord);
+    store.setLostVersionTest((key, version) -> cluster.timelines.getTimeline(key).isLost(version));
     process.setOnTaskEnd(
         () -> {
           store.endTask();

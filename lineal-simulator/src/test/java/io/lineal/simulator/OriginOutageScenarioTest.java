@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 2 lacks mutations that are in the log of site 0, but not in the history of site 1. */
 class OriginOutageScenarioTest extends ScriptedScenario {
@@ -31,9 +30,6 @@ class OriginOutageScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 92: a short loss of the origin starts a whole copy",
-      withExceptions = AssertionError.class)
   void twoSecondCutFromTheOriginStartsNoCopy() {
     environment.loop.runFor(15 * SECOND);
     Runnable heal =

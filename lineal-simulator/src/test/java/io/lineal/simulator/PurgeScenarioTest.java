@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.PurgeState;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
@@ -16,6 +17,7 @@ import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
@@ -205,6 +207,34 @@ class PurgeScenarioTest extends ScriptedScenario {
 
     assertThat(awaitVersion(readAny(2, KEY))).isZero();
     assertThat(awaitVersion(update(2, KEY, "name"))).isGreaterThan(DELETE_VERSION);
+  }
+
+  @Test
+  void snapshotKeepsATombstoneThatIsOverwrittenAndReleasedDuringItsScan() {
+    deleteKey(KEY);
+    waitForPurge(() -> getPurge(0).isRoundOpen());
+    Node leader = cluster.selectLeader(1);
+    Runnable deliverPages = leader.getStore().holdScanPages();
+    FeedCursor position =
+        new FeedCursor(
+            leader.getClusterId(),
+            leader.getCursor(),
+            new FeedCursor.Snapshot(new SequenceVector(), ScanPosition.atSlot(0)));
+    List<ChangePage> pages = new ArrayList<>();
+    leader.run(
+        replica ->
+            replica.handlePull(new FeedSource.Pull(position, Start.CURRENT, pages::add, _ -> {})));
+    environment.loop.runFor(SECOND / 50);
+
+    awaitVersion(update(1, KEY, "name"));
+    waitForPurge(() -> getPurge(1).released().contains(1));
+    environment.loop.runFor(SECOND);
+    deliverPages.run();
+    waitUntil(() -> !pages.isEmpty());
+
+    assertThat(pages.getFirst().entries())
+        .map(entry -> RecordFormat.getVersion(entry.record(), 0))
+        .containsExactly(DELETE_VERSION, DELETE_VERSION + 1);
   }
 
   @Test

@@ -93,8 +93,13 @@ final class ReplacedSite {
 
   /** Returns an action that answers each node's latest request as if no rebuild had happened. */
   Runnable prepareMembershipReplies() {
-    Membership membership = Membership.createInitial(0, SiteSet.ofFirst(cluster.getSiteCount()));
-    int source = cluster.getNodeIds(1).getFirst();
+    return prepareMembershipReplies(
+        1, Membership.createInitial(0, SiteSet.ofFirst(cluster.getSiteCount())));
+  }
+
+  /** Like the other overload, with answers from a confirmed replica of {@code site}. */
+  Runnable prepareMembershipReplies(int site, Membership membership) {
+    int source = cluster.getNodeIds(site).getFirst();
     Map<Integer, MembershipRequest> requests = new TreeMap<>(lastMembershipRequests);
     return () ->
         requests.forEach(
@@ -105,7 +110,7 @@ final class ReplacedSite {
                     0,
                     MessageCodec.encode(
                         new MembershipReply(
-                            request.pauseCount(), 1, true, new SequenceVector(), membership))));
+                            request.pauseCount(), site, true, new SequenceVector(), membership))));
   }
 
   private void startNode(int id) {

@@ -60,6 +60,19 @@ class RetirementScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void newNodeOfTheSiteConfirmsNoOldNode() {
+    serveInIsolation();
+
+    oldSite.prepareMembershipReplies(0, cluster.timelines.getMembership(0)).run();
+    environment.loop.runFor(SECOND);
+    oldSite.readEverywhere(KEY, ReadLevel.LATEST, replies::add);
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(replies).containsExactlyInAnyOrder(Status.UNREACHABLE, Status.NOT_LEADER);
+    assertThat(oldSite.getStatuses()).noneMatch(ReplicaStatus::healthy);
+  }
+
+  @Test
   void isolatedOldNodesRetireAtTheirFirstContact() {
     serveInIsolation();
 

@@ -37,6 +37,7 @@ final class SimulatedLog {
   private final List<Silence> silences = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
   private @Nullable Predicate<Change> omittedChanges;
+  private boolean usesFirstFormat;
   private long epoch;
   private long firstPosition = 1;
   private long trimPosition = 1;
@@ -62,6 +63,26 @@ final class SimulatedLog {
   /** Stores later entries without the changes that {@code isOmitted} accepts. */
   void omitChanges(Predicate<Change> isOmitted) {
     omittedChanges = isOmitted;
+  }
+
+  /** Stores later entries in the format of release 0.1.0, until the returned action runs. */
+  Runnable useFirstFormat() {
+    usesFirstFormat = true;
+    return () -> {
+      usesFirstFormat = false;
+      omittedChanges = null;
+    };
+  }
+
+  /** Format version 2 lacks the deletion limit, which follows three other longs. */
+  private static byte[] convertToFirstFormat(byte[] bytes) {
+    int limitOffset = 1 + 3 * Long.BYTES;
+    int limitEnd = limitOffset + Long.BYTES;
+    return new ByteSink(bytes.length)
+        .putByte(2)
+        .put(bytes, 1, limitOffset - 1)
+        .put(bytes, limitEnd, bytes.length - limitEnd)
+        .finish();
   }
 
   private static byte[] removeChanges(byte[] bytes, Predicate<Change> isOmitted) {
@@ -274,7 +295,8 @@ final class SimulatedLog {
               && entry.length <= PartitionLog.MAX_ENTRY_BYTES,
           CONTRACT,
           "append exceeds the limit on uncommitted entries or on entry bytes");
-      uncommitted.add(omittedChanges == null ? entry : removeChanges(entry, omittedChanges));
+      byte[] stored = omittedChanges == null ? entry : removeChanges(entry, omittedChanges);
+      uncommitted.add(usesFirstFormat ? convertToFirstFormat(stored) : stored);
       long nanos = environment.loop.getNanos();
       lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -52,6 +53,8 @@ final class SimulatedStore implements RecordStore {
   private long firstValidHandle;
   private @Nullable Key pinnedKey;
   private @Nullable Key peekedKey;
+  private BiPredicate<Key, Long> isLostVersion = (_, _) -> false;
+  private @Nullable List<Runnable> heldPages;
   private long fullUntilNanos;
   private long lastMetadataNanos;
   private int unwrittenChangeCount;
@@ -158,11 +161,20 @@ final class SimulatedStore implements RecordStore {
     invalidateHandles();
   }
 
+  /** F8: allows the removal of the present records whose key and version match {@code test}. */
+  void setLostVersionTest(BiPredicate<Key, Long> test) {
+    isLostVersion = test;
+  }
+
   @Override
   public void remove(Key key) {
-    environment.count(Coverage.TOMBSTONE_REMOVED);
+    boolean isPresent = RecordFormat.isPresent(getValue(key), 0);
+    environment.count(isPresent ? Coverage.HIDDEN_INSERT : Coverage.TOMBSTONE_REMOVED);
     Violation.require(
-        !RecordFormat.isPresent(getValue(key), 0), "record removed", "%s is present", key);
+        !isPresent || isLostVersion.test(key, RecordFormat.getVersion(getValue(key), 0)),
+        "record removed",
+        "%s is present",
+        key);
     disk.putValue(key, null);
     invalidateHandles();
   }
@@ -309,6 +321,16 @@ final class SimulatedStore implements RecordStore {
     device.submitRead(() -> startScan(() -> readPage(from, minAddress, maxBytes, filter), onPage));
   }
 
+  /** Delays the pages that scans have read, until the returned action runs. */
+  Runnable holdScanPages() {
+    List<Runnable> pages = new ArrayList<>();
+    heldPages = pages;
+    return () -> {
+      heldPages = null;
+      pages.forEach(Runnable::run);
+    };
+  }
+
   private <T> void startScan(Supplier<T> reader, Consumer<T> onPage) {
     environment.loop.schedule(
         drawLatency(),
@@ -316,7 +338,12 @@ final class SimulatedStore implements RecordStore {
           T page = reader.get();
           // The records are too small to fill a page of a copy, but a slow scan ends it too.
           long delayNanos = environment.drawFault(0.3) ? 500 * MILLISECOND : drawLatency();
-          process.deliver(delayNanos, () -> onPage.accept(page));
+          Runnable delivery = () -> process.deliver(delayNanos, () -> onPage.accept(page));
+          if (heldPages == null) {
+            delivery.run();
+          } else {
+            heldPages.add(delivery);
+          }
         });
   }
 

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand.Retire;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Status;
 import java.util.List;
@@ -10,10 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Acknowledged writes that the loss of site 0 still takes with it. Imports are by reference. */
+/** Acknowledged writes that the loss of site 0 takes with it, and those that it does not. */
 class SiteLossLimitsScenarioTest extends ScriptedScenario {
   SiteLossLimitsScenarioTest() {
-    super(/* importsByValue= */ false, /* retentionBytes= */ 1 << 20);
+    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
   }
 
   @BeforeEach
@@ -26,9 +27,27 @@ class SiteLossLimitsScenarioTest extends ScriptedScenario {
       value = "Bug 85: a site that keeps running behind a cut cannot learn of its takeover",
       withExceptions = AssertionError.class)
   void cutOffSiteAcknowledgesNoWriteAfterItsTakeover() {
+    takeOverCutOffSite();
+
+    assertOldSiteAcknowledgesNoWrite();
+  }
+
+  @Test
+  void cutOffSiteThatTheCommandReachesAcknowledgesNoWrite() {
+    takeOverCutOffSite();
+
+    cluster.selectLeader(0).run(replica -> replica.handleCommand(new Retire(List.of(1))));
+
+    assertOldSiteAcknowledgesNoWrite();
+  }
+
+  private void takeOverCutOffSite() {
     var _ = cluster.network.isolateSite(0);
     var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.ofFirst(1));
     environment.loop.runFor(30 * SECOND);
+  }
+
+  private void assertOldSiteAcknowledgesNoWrite() {
     awaitVersion(update(1, KEY, "password"));
 
     Client.Call write = update(0, KEY, "privacy");
@@ -53,9 +72,6 @@ class SiteLossLimitsScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 88: an import by reference is in no log, and not yet in a checkpoint",
-      withExceptions = AssertionError.class)
   void writeThatOtherSitesHaveAppliedSurvivesTheirCrash() {
     awaitVersion(update(0, KEY, "password"));
     liveness.checkConvergence();

@@ -33,10 +33,7 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 90: the lost site and two added sites wait for each other",
-      withExceptions = AssertionError.class)
-  void rebuildEndsIfTheOnlyOlderSiteIsLostWhileTwoAreAdded() {
+  void rebuildIsRefusedIfTheOnlyOlderSiteIsLostWhileTwoAreAdded() {
     awaitVersion(update(0, KEY, "name"));
     cluster.siteChanger.removeSite(1);
     cluster.siteChanger.removeSite(2);
@@ -58,7 +55,7 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
     environment.loop.runFor(RECOVERY_TIMEOUT);
 
     assertThat(cluster.selectLeader(0).getStatus().siteCondition().state())
-        .isEqualTo(State.SERVING);
+        .isEqualTo(State.SOURCELESS);
   }
 
   @Test

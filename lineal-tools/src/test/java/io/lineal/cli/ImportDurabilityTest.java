@@ -21,7 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** With default settings, a site keeps the writes that it has imported without their origin. */
+/** A site keeps the writes that it has imported without their origin. */
 class ImportDurabilityTest {
   private static final int WEST = 0;
   private static final int EAST = 1;
@@ -80,9 +80,6 @@ class ImportDurabilityTest {
 
     restartCluster("reference");
     writePasswordsAtWest("second");
-    restartCluster("value");
-    awaitPasswords(EAST, "second");
-
     restartEastDuringCut("second");
   }
 

@@ -2,6 +2,7 @@ package io.lineal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
@@ -18,6 +19,8 @@ import io.lineal.config.Settings;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.status.NodeStatus;
@@ -156,6 +159,26 @@ final class RestoreFaultTest {
   }
 
   @Test
+  void siteCommandsEndInAClosedCluster() throws IOException {
+    try (LocalCluster target = LocalCluster.start(TARGET_OPTIONS);
+        LinealClient east = connectClient(target, EAST)) {
+      sendCommand(east, new StartRestore());
+      waitForEastState(target, "RESTORING");
+      runAt(target, "site", "drain", "--site", "us-east").assertFailure(1, "restore has finished");
+      sendCommand(east, new DrainSite());
+      waitForEastState(target, "DRAINING");
+
+      for (String order : List.of("undrain", "rebuild", "add")) {
+        assertThat(
+                runAt(target, "site", order, "--site", "us-east", "--wait", "2m")
+                    .assertSuccess()
+                    .output())
+            .contains("RESTORING");
+      }
+    }
+  }
+
+  @Test
   void fullBackupHasNoValueThatAnotherSiteDeletedBeforeItsStart() throws Exception {
     Path backup = directory.resolve("backup");
     try (LinealClient west = connectClient(source, WEST)) {
@@ -190,6 +213,22 @@ final class RestoreFaultTest {
             });
     assertThatThrownBy(() -> restore(failing, backup, /* resume= */ false))
         .isInstanceOf(CancellationException.class);
+  }
+
+  /** A site has one storage node, which therefore gets the command for every partition. */
+  private static void sendCommand(LinealClient client, ReplicaCommand command) {
+    Admin admin = client.getAdmin();
+    var _ = admin.runCommandAsync(admin.getNodeIds().getFirst(), command).join();
+  }
+
+  private static void waitForEastState(LocalCluster cluster, String expectedState) {
+    await()
+        .atMost(LocalCluster.START_TIMEOUT)
+        .until(
+            () ->
+                runAt(cluster, "site", "status", "--site", "us-east")
+                    .output()
+                    .contains("2 " + expectedState));
   }
 
   private void healSource() {

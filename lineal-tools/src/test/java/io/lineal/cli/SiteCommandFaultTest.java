@@ -59,6 +59,9 @@ class SiteCommandFaultTest extends SiteLossFixture {
     secured
         .runCommand("prefix", "remove", "token:eu:", "--site", "us-west", "--wait", "4s")
         .assertFailure(1, "not finished");
+    secured
+        .runCommand("site", "add", "--site", "us-east", "--wait", "2s")
+        .assertFailure(1, "waiting for the writes of us-west");
 
     cluster.getWan().heal();
     setPrefix(PREFIX, "us-west");
@@ -75,10 +78,15 @@ class SiteCommandFaultTest extends SiteLossFixture {
   }
 
   private void checkTakeoverAndRemoval() throws IOException {
-    killWest();
+    cluster.getWan().cutSite(WEST);
     secured
         .runCommand("site", "takeover", "--site", "us-west", "--yes", "--wait", "2m")
         .assertSuccess();
+    // Only the command can have told the west, which is still cut off.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> fetchSiteStatus("us-west").contains("RETIRED"));
+    killWest();
 
     secured.runCommand("site", "remove", "--site", "us-west").assertSuccess();
 

@@ -41,7 +41,7 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
       killWest();
       checkTakeover(east);
       checkToolsWorkWithoutTheSite();
-      checkRetirementAndRejoin();
+      checkRetirementAndRejoin(east.getClusterId());
       repeatUntilPassed(
           () -> east.write(KEYS.getFirst(), WRITE.withMasterSite(WEST).withSiteCount(3)));
       secured.runCommand("verify").assertSuccess();
@@ -90,7 +90,7 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
         .contains("us-west taken over by");
   }
 
-  private void checkRetirementAndRejoin() throws IOException {
+  private void checkRetirementAndRejoin(long clusterId) throws IOException {
     startWest();
     repeatUntilPassed(
         () ->
@@ -101,14 +101,35 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
     for (NodeConfig node : westNodes) {
       FileTrees.deleteTree(node.dataDirectory());
     }
+    cluster.getWan().cutSite(WEST);
     startWest();
     repeatUntilPassed(
         () -> secured.runCommand("site", "status", "--site", "us-west").assertSuccess());
+    checkRebuildSendsClusterId(clusterId);
+    cluster.getWan().heal();
     CommandResult rebuild =
         secured.runCommand("site", "rebuild", "--site", "us-west", "--wait", "4m");
     assertThat(rebuild.assertSuccess().output().lines())
         .filteredOn(line -> line.contains("may be lost"))
         .hasSize(cluster.getConfig().partitionCount());
+  }
+
+  /** Like a site with an outdated file, the empty west has reached no other site. */
+  private void checkRebuildSendsClusterId(long clusterId) {
+    repeatUntilPassed(
+        () -> {
+          secured
+              .runCommand("site", "rebuild", "--site", "us-west", "--wait", "1s")
+              .assertFailure(1, "not finished");
+          try (LinealClient west =
+              secured
+                  .createBuilder(
+                      cluster.getConfig().getSite(WEST).storageNodes().getFirst(),
+                      secured.readAdminToken())
+                  .connect()) {
+            assertThat(west.getClusterId()).isEqualTo(clusterId);
+          }
+        });
   }
 
   private CommandResult runTakeover(String siteNames) {

@@ -17,14 +17,10 @@ class SettingDifferencesTest {
     ClusterConfig config =
         LocalCluster.planConfig(ClusterOptions.forTemporaryDirectory(), directory);
     Map<String, String> overrides =
-        Map.of("replication.imports", "reference", "storage.batch_interval", "1ms");
+        Map.of("failover.lease", "200ms", "storage.batch_interval", "1ms");
 
     assertThat(SettingDifferences.listDifferences(config.withOverrides(overrides), true))
-        .contains(
-            "pinned threads",
-            "no TLS",
-            "replication.imports=reference",
-            "storage.batch_interval=1ms");
+        .contains("pinned threads", "no TLS", "failover.lease=200ms", "storage.batch_interval=1ms");
     assertThat(SettingDifferences.listDifferences(config, false))
         .noneMatch(difference -> difference.matches("pinned.*|storage.batch_interval.*"));
   }

@@ -15,14 +15,14 @@ import java.util.List;
 import java.util.Set;
 
 /** G6: lists the keys that the source of a copy has in the range of one scan. */
-final class SweepBuilder {
+public final class SweepBuilder {
   private static final int HEADER_PAGE_KEY_COUNT = 64;
 
   private final PurgeRound round;
   private final ScanPosition from;
   private final List<ScanPage.Entry> headers = new ArrayList<>();
 
-  SweepBuilder(ReplicaView replica, ScanPosition from, ScanPosition to) {
+  public SweepBuilder(ReplicaView replica, ScanPosition from, ScanPosition to) {
     this.round = replica.state().getPurge().completed();
     this.from = from;
     for (ScanPosition position = from; position != null; ) {
@@ -50,7 +50,7 @@ final class SweepBuilder {
             entry -> !cursor.coversRecord(entry.record()) && !scannedKeys.contains(entry.key()));
   }
 
-  Change createSweep(ScanPosition to) {
+  public Change createSweep(ScanPosition to) {
     List<Key> keys = headers.stream().map(ScanPage.Entry::key).filter(to::hasPassed).toList();
     return Change.createSweep(new Sweep(round, from, to, keys));
   }

@@ -3,6 +3,8 @@ package io.lineal.core.feed;
 import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
@@ -241,10 +243,16 @@ public final class FeedSource {
         && !applied.cursor().coversRecord(page.entries().getFirst().record());
   }
 
-  /** G9: the store keeps a round's tombstones for copies, but no admitted consumer needs them. */
-  private ScanPage excludePurged(ScanPage page) {
+  /**
+   * G9: the store keeps a round's tombstones for copies, but no admitted consumer needs them. One
+   * that was released during the scan stays, because a write may have followed it before that.
+   */
+  private static ScanPage excludePurged(ScanPage page, Progress beforeScan) {
+    PurgeState purge = beforeScan.membership().purge();
     return new ScanPage(
-        page.entries().stream().filter(entry -> !state.isPurged(entry.record())).toList(),
+        page.entries().stream()
+            .filter(entry -> !purge.isPurged(entry.record(), beforeScan.cursor()))
+            .toList(),
         page.next());
   }
 
@@ -295,6 +303,7 @@ public final class FeedSource {
         replica.runAfterSubmitted(this::fetchRuns);
         return;
       }
+      Progress beforeScan = state.getProgress();
       replica
           .store()
           .scan(
@@ -302,7 +311,7 @@ public final class FeedSource {
               SCAN_BYTES,
               snapshot::needsRecord,
               page -> {
-                records = excludePurged(snapshot.limitPage(page));
+                records = excludePurged(snapshot.limitPage(page), beforeScan);
                 replica.runAfterSubmitted(this::fetchRuns);
               });
     }

@@ -37,6 +37,12 @@ public record Membership(
   /** G8: purges run unattended, so they must leave versions for takeovers and rebuilds. */
   private static final long MAX_PURGE_OFFSET = MAX_FIRST_VERSION / 2;
 
+  /**
+   * C5: how far a record's version may exceed the first version, which losses raise as much as any
+   * record. The last tenth of the generation is for takeovers' half steps (K4), moves and a delete.
+   */
+  private static final long MAX_WRITE_COUNT = Generations.VERSIONS_PER_GENERATION * 2 / 5;
+
   /** Is set in the member count if a {@link PurgeState} follows the lease. */
   private static final int PURGE_FLAG = 1 << 6;
 
@@ -151,6 +157,11 @@ public record Membership(
   /** C5: returns false if the losses of sites could raise a version into the next generation. */
   public boolean hasVersionsLeft() {
     return getInsertVersion() <= MAX_FIRST_VERSION;
+  }
+
+  /** C5: {@code versionOffset} is a record's version minus the base of the generation. */
+  public boolean hasVersionsLeftForWrite(long versionOffset) {
+    return versionOffset - getFirstVersion() < MAX_WRITE_COUNT;
   }
 
   /** G8: returns false if purges have taken more than their share of the versions. */

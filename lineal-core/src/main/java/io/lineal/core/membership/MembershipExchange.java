@@ -252,6 +252,9 @@ final class MembershipExchange {
     if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
       return condition.withState(SiteCondition.State.EXHAUSTED);
     }
+    if (isLost() && membership.getPending().clusterId() != 0 && listEstablishedSites().isEmpty()) {
+      return condition.withState(SiteCondition.State.SOURCELESS);
+    }
     return switch (condition.state()) {
       case JOINING ->
           isLost()
@@ -358,7 +361,7 @@ final class MembershipExchange {
   /** Returns true once another site has checkpointed all of this site's mutations. */
   private boolean isLogExported() {
     return listEstablishedSites().stream()
-        .anyMatch(site -> getDurableSequence(site) >= getLastOwnSequence());
+        .anyMatch(site -> site.getStatus().durableSequence() >= getLastOwnSequence());
   }
 
   /**
@@ -375,13 +378,6 @@ final class MembershipExchange {
 
   private long getLastOwnSequence() {
     return replica.state().getProgress().required().get(runtime.getSite());
-  }
-
-  /** B9: after the seal, a standby that leads next cannot fetch an import by reference again. */
-  private long getDurableSequence(RemoteSite site) {
-    return runtime.settings().importsByValue()
-        ? site.getStatus().checkpointed().get(runtime.getSite())
-        : site.getStatus().durableSequence();
   }
 
   /**

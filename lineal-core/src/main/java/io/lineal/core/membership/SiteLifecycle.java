@@ -78,6 +78,8 @@ public final class SiteLifecycle {
       case SiteCommand.CheckTakeover(SiteSet lostSites) -> takeover.checkCommand(lostSites);
       case SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite) when mayChangeInsertTable() ->
           prefixEditor.requestHomeSite(prefix, homeSite);
+      case SiteCommand.Retire(List<Integer> incarnations) ->
+          exchange.retireIfBefore(incarnations.get(replica.runtime().settings().partition()));
       default -> exchange.handleCommand(command);
     }
   }

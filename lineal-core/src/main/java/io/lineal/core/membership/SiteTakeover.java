@@ -122,14 +122,16 @@ final class SiteTakeover {
   private LostSite describeLostSite(int site) {
     Membership committed = membership.getCommitted();
     Succession succession = committed.getSuccession();
-    LostRange range = committed.findLostRange(site, committed.getMember(site).incarnation());
+    int incarnation = committed.getMember(site).incarnation();
+    LostRange range = committed.findLostRange(site, incarnation);
     if (range == null
         || !succession.getFencedSites().isEmpty()
         || !committed.hasPassedLostRanges(replica.state().getProgress().cursor())) {
-      return new LostSite(site, Step.FENCED, site, 0, 0);
+      return new LostSite(site, incarnation, Step.FENCED, site, 0, 0);
     }
     return new LostSite(
         site,
+        incarnation,
         succession.canRejoin(site) ? Step.FINISHED : Step.ADOPTING,
         succession.resolveMaster(site),
         range.lastSequence(),

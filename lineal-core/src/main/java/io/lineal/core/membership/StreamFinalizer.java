@@ -15,7 +15,7 @@ import io.lineal.core.replication.Replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -258,8 +258,7 @@ final class StreamFinalizer {
     // Imports by reference must be checkpointed first, since their origin is lost and a restart
     // could not fetch them again (B9).
     boolean isDurable =
-        runtime.settings().importsByValue()
-            || replica.getCheckpoint().cursor().covers(lastSequences);
+        !replication.mayHaveReferences() || replica.getCheckpoint().cursor().covers(lastSequences);
     if (!isDurable) {
       replica.requestCheckpoint();
     }
@@ -276,17 +275,25 @@ final class StreamFinalizer {
    * sites' write IDs are gone, so the successor would apply such a retry again (T1).
    */
   private boolean haveRetriesExpired() {
-    return replica.state().getFenceTimer().haveRetriesExpired()
+    return replication.mayEndTakeover()
         && replication.getSites().stream()
             .allMatch(site -> isSealed(site) && site.getStatus().recovery().retriesExpired());
   }
 
-  private OptionalInt selectSuccessor() {
+  private Optional<Integer> selectSuccessor() {
     return IntStream.concat(
             IntStream.of(runtime.getSite()),
             replication.getSites().stream().mapToInt(RemoteSite::getSite))
         .filter(site -> canSucceed(site) && areMovesReplicated(site))
-        .findFirst();
+        .boxed()
+        .min(Comparator.comparingLong(this::countMissingMutations));
+  }
+
+  /** K6: a successor writes only once it has caught up. */
+  private long countMissingMutations(int site) {
+    return site == runtime.getSite()
+        ? 0
+        : replication.getSite(site).getStatus().cursor().countUncovered(getCursor());
   }
 
   private boolean canSucceed(int site) {

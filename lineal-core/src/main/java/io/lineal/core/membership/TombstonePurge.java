@@ -68,6 +68,7 @@ final class TombstonePurge {
     if (!purge.prepared().contains(ownSite)) {
       return replica.state().getCursorHistory().getExpiredCursor().covers(round.horizon())
               && replication.isCheckpointed(round.horizon())
+              && replication.areMovesLogged()
           ? purge.withPrepared(ownSite)
           : purge;
     }

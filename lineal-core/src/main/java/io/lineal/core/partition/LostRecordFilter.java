@@ -36,10 +36,7 @@ final class LostRecordFilter extends ForwardingStore {
     if (progress.membership().lostRanges().isEmpty()) {
       return;
     }
-    List<LostRange> ranges =
-        progress.membership().lostRanges().stream()
-            .filter(range -> progress.cursor().covers(range.site(), range.endSequence()))
-            .toList();
+    List<LostRange> ranges = listHiddenRanges(progress);
     lostMutations = (origin, sequence) -> containsSequence(ranges, origin, sequence);
     PurgeState purge = progress.membership().purge();
     overlappingPurge =
@@ -49,7 +46,18 @@ final class LostRecordFilter extends ForwardingStore {
             : PurgeState.NONE;
   }
 
-  private static boolean containsSequence(List<LostRange> ranges, int origin, long sequence) {
+  static List<LostRange> listHiddenRanges(Progress progress) {
+    return progress.membership().lostRanges().stream()
+        .filter(range -> progress.cursor().covers(range.site(), range.endSequence()))
+        .toList();
+  }
+
+  /** Like {@link #scanHeaders}, with the hidden records. */
+  ScanPage scanAllHeaders(ScanPosition from, int maxKeyCount) {
+    return store.scanHeaders(from, maxKeyCount);
+  }
+
+  static boolean containsSequence(List<LostRange> ranges, int origin, long sequence) {
     for (LostRange range : ranges) {
       if (range.contains(origin, sequence)) {
         return true;

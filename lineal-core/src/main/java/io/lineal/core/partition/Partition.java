@@ -14,7 +14,8 @@ public record Partition(
     PartitionState state,
     Applier applier,
     Checkpointer checkpointer,
-    RecordRepairer repairer)
+    RecordRepairer repairer,
+    LostRecordRemover lostRecordRemover)
     implements ReplicaView {
 
   /** Resumes from the store's checkpoint, or from the start of the log. */
@@ -45,7 +46,8 @@ public record Partition(
         state,
         new Applier(runtime.scheduler(), store, records, state),
         new Checkpointer(runtime, store, state),
-        repairer);
+        repairer,
+        new LostRecordRemover(runtime, store));
   }
 
   @Override

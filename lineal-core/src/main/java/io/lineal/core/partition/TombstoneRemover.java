@@ -24,6 +24,7 @@ public final class TombstoneRemover {
 
   public void tick() {
     Progress checkpoint = partition.getCheckpoint();
+    partition.lostRecordRemover().tick(checkpoint);
     PurgeState purge = checkpoint.membership().purge();
     if (purge.completed().number() == removedRound
         || !checkpoint.cursor().covers(purge.completed().end())

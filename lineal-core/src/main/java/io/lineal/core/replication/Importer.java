@@ -187,14 +187,26 @@ final class Importer {
   }
 
   /**
-   * Returns true if a copy must wait until the nearly full log is trimmed. It does not wait during
-   * a takeover, because the other sites may be unable to import, and so to free this log, until the
-   * takeover's merge has ended (K4).
+   * Returns true if a copy must wait until the nearly full log is trimmed. During a takeover it
+   * waits only while that is possible: the other sites may be unable to import, and so to free this
+   * log, until the takeover's merge has ended (K4).
    */
   private boolean isCopyPaused() {
     return trimmer.isNearlyFull()
         && hasCurrentSite()
-        && membership.getPending().getSuccession().getFencedSites().isEmpty();
+        && (membership.getPending().getSuccession().getFencedSites().isEmpty()
+            || canTrimToCheckpoint());
+  }
+
+  private boolean canTrimToCheckpoint() {
+    int origin = runtime.getSite();
+    long sequence = replica.getCheckpoint().cursor().get(origin);
+    return sites.stream()
+        .anyMatch(
+            site ->
+                site.isReachable()
+                    && site.getMember().isServing()
+                    && site.hasApplied(origin, sequence));
   }
 
   /**
@@ -336,11 +348,20 @@ final class Importer {
       return false;
     }
     Change blocked = stream.findBlockedMutation();
-    return stream.isUnavailable()
+    return (stream.isUnavailable()
+            && (source.equals(stream.getOrigin()) || !mayReturnSoon(stream.getOrigin())))
         || (blocked != null
             && origins.stream()
-                .anyMatch(site -> site.getSite() == blocked.getAfterOrigin() && !site.isReachable())
+                .anyMatch(
+                    site ->
+                        site.getSite() == blocked.getAfterOrigin()
+                            && !mayReturnSoon(site)
+                            && !site.isReachable())
             && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
+  }
+
+  private boolean mayReturnSoon(RemoteSite origin) {
+    return sites.contains(origin) && origin.mayReturnSoon();
   }
 
   private void restartStreams() {

@@ -158,9 +158,15 @@ public final class IncarnationGuard {
     boolean isCurrent = reply.pauseCount() == pauseCount;
     if (reply.site() != runtime.getSite()) {
       handleMembership(reply.site(), reply.membership(), reply.cursor(), isCurrent);
-    } else if (isCurrent && reply.confirmed()) {
+    } else if (isCurrent && reply.confirmed() && hasSameLog(reply.membership())) {
       confirmIncarnation();
     }
+  }
+
+  /** An old node can reach the nodes that have replaced it, until it has read its queue's ID. */
+  private boolean hasSameLog(Membership local) {
+    int site = runtime.getSite();
+    return local.getMember(site).isSameIncarnation(replica.state().getMembership().getMember(site));
   }
 
   private void handleMembership(

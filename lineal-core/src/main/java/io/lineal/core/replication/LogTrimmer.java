@@ -14,6 +14,7 @@ import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class LogTrimmer {
   private final Standbys standbys;
   private final List<RemoteSite> sites;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0));
+  private BiConsumer<Long, LogEntry> trimListener = (_, _) -> {};
   private long trimmedBytes;
   private long previousSequence;
   private long searchNanos;
@@ -79,6 +81,11 @@ final class LogTrimmer {
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = runtime.getNanos();
     this.previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
+  }
+
+  /** {@code listener} gets the position and the entry that each trim is about to keep first. */
+  void setTrimListener(BiConsumer<Long, LogEntry> listener) {
+    trimListener = listener;
   }
 
   long getLogBytes() {
@@ -245,6 +252,7 @@ final class LogTrimmer {
           LogEntry entry = LogEntry.parse(entries.getFirst());
           trimmedBytes = entry.loggedBytes();
           if (!closed) {
+            trimListener.accept(position, entry);
             log.trim(position);
             releaseLastEntry(bounds, position, entry);
           }

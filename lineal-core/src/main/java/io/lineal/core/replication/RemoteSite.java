@@ -16,6 +16,7 @@ import java.time.Duration;
 public final class RemoteSite implements SourceSite {
   // Longer than a failover at that site, which requests wait out.
   private static final long REACHABILITY_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long SHORT_OUTAGE_NANOS = Duration.ofSeconds(6).toNanos();
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long BROADCAST_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final double MIN_CLOCK_RATE = 0.98;
@@ -80,6 +81,11 @@ public final class RemoteSite implements SourceSite {
   @Override
   public boolean isReachable() {
     return !runtime.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
+  }
+
+  /** S1: returns true if a replay from this site is more likely than the need for a copy. */
+  boolean mayReturnSoon() {
+    return !runtime.hasReached(contactNanos + SHORT_OUTAGE_NANOS);
   }
 
   public boolean hasApplied(int origin, long sequence) {

@@ -43,6 +43,7 @@ public final class Replication {
   private final List<LagMeter> lagMetersBySite;
   private final Importer importer;
   private final LogTrimmer trimmer;
+  private final ReferenceRelogger relogger;
   private final MembershipView membership;
   private final WatermarkClock watermarkClock;
   private long confirmedMultiSiteCount;
@@ -78,6 +79,8 @@ public final class Replication {
     this.importer =
         new Importer(
             replica, commitLog, lease, membership, standbys, copyReceiver, remoteSites, trimmer);
+    this.relogger = new ReferenceRelogger(replica, log, commitLog, importer::hasCopyCapacity);
+    trimmer.setTrimListener(relogger::handleTrim);
   }
 
   /**
@@ -152,6 +155,24 @@ public final class Replication {
                 && sites.contains(getSite(site)));
   }
 
+  /** B1: returns false if a replay of this site's log needs no other site. */
+  public boolean mayHaveReferences() {
+    return relogger.mayHaveReferences();
+  }
+
+  /** B12: returns true if a replay of this site's log yields all imported moves and tombstones. */
+  public boolean areMovesLogged() {
+    return relogger.isFinished();
+  }
+
+  /**
+   * K3: returns true once no client of this site can retry a write from before the latest fence,
+   * and the log has the moves on which a successor relies (K5).
+   */
+  public boolean mayEndTakeover() {
+    return replica.state().getFenceTimer().haveRetriesExpired() && areMovesLogged();
+  }
+
   public RecoveryStatus createRecoveryStatus() {
     SequenceVector lastCommitMillis = new SequenceVector();
     for (RemoteSite origin : remoteSites.getOrigins()) {
@@ -161,7 +182,7 @@ public final class Replication {
     Progress progress = replica.state().getProgress();
     return new RecoveryStatus(
         getHeardSites(),
-        replica.state().getFenceTimer().haveRetriesExpired(),
+        mayEndTakeover(),
         standbys.isLeaderBestSource(),
         progress.required(),
         progress.copied(),
@@ -227,6 +248,7 @@ public final class Replication {
     sites.forEach(RemoteSite::tick);
     importer.tick();
     trimmer.tick();
+    relogger.tick();
     watermarkClock.tick();
     sites.forEach(site -> lagMetersBySite.get(site.getSite()).tick());
     for (RemoteSite site : remoteSites.getOrigins()) {
@@ -300,6 +322,7 @@ public final class Replication {
   public void close() {
     streamsBySite.forEach(OutboundStreams::close);
     trimmer.close();
+    relogger.close();
     copyReceiver.cancel();
   }
 
@@ -328,8 +351,13 @@ public final class Replication {
 
   /**
    * A4: returns the sequence of {@code origin} that all replicas of this site have checkpointed.
+   * For an export (F8) the leader's checkpoint suffices, if the standbys can replay those imports
+   * (B9).
    */
   private long findDurableSequence(int origin) {
+    if (getSite(origin).getMember().phase() == Member.Phase.EXPORTING && !mayHaveReferences()) {
+      return replica.getCheckpoint().cursor().get(origin);
+    }
     return standbys.getFeeds().stream()
         .mapToLong(feed -> feed.getCheckpointedSequence(origin))
         .reduce(replica.getCheckpoint().cursor().get(origin), Math::min);

@@ -17,6 +17,7 @@ import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.spi.WaitCause;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -149,7 +150,7 @@ final class Sequencer {
       return;
     }
     byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
-    WriteEffect effect = WriteEffect.evaluate(write, previous, runtime.expiryClock());
+    WriteEffect effect = evaluateWrite(call, write, previous);
     if (effect.status() == Status.OK) {
       boolean lacksValues =
           pending == null && Records.isOutline(handle) && write.operation() == Operation.UPDATE;
@@ -157,6 +158,17 @@ final class Sequencer {
     } else {
       rejectWrite(call, write, handle);
     }
+  }
+
+  /** C5: a key that has used up its versions can only be deleted, or moved by the system. */
+  private WriteEffect evaluateWrite(Call call, WriteRequest write, byte[] previous) {
+    WriteEffect effect = WriteEffect.evaluate(write, previous, runtime.expiryClock());
+    long versionOffset = RecordFormat.getVersion(previous, 0) - runtime.settings().versionBase();
+    return !effect.isPresent()
+            || call.isInternal
+            || replication.getMembership().getPending().hasVersionsLeftForWrite(versionOffset)
+        ? effect
+        : new WriteEffect(Status.TOO_LARGE, Bytes.EMPTY, Bytes.EMPTY, 0);
   }
 
   /** E3: returns true if the delete of an expired record must precede {@code call}. */
@@ -243,7 +255,7 @@ final class Sequencer {
     if (call.getProgress() == Confirmation.BY_BARRIER
         && !followsExpiry(call, handle, /* pending= */ null)) {
       byte[] committed = copyCommitted(write, handle);
-      Status status = WriteEffect.evaluate(write, committed, runtime.expiryClock()).status();
+      Status status = evaluateWrite(call, write, committed).status();
       if (status != Status.OK) {
         rejectIfReplicated(
             call,

@@ -9,6 +9,7 @@ import io.lineal.protocol.admin.MembershipCommand.ListNodes;
 import io.lineal.protocol.admin.MembershipCommand.RegisterSite;
 import io.lineal.protocol.admin.MembershipCommand.RemoveQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.RemoveStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.SetClusterId;
 import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
@@ -19,12 +20,14 @@ import io.lineal.protocol.admin.ReplicaCommand.RebuildReplica;
 import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
 import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
+import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Converts between an {@link AdminCommand} and its words. */
@@ -68,6 +71,8 @@ final class CommandWords {
           case RemoveQueueNode.NAME -> new RemoveQueueNode(readWord());
           case RegisterSite.NAME -> new RegisterSite(readSiteId(), readWord());
           case UnregisterSite.NAME -> new UnregisterSite(readSiteId());
+          case SetClusterId.NAME -> new SetClusterId(readLong());
+          case RetireSite.NAME -> new RetireSite(readIntegerList());
           case DrainSite.NAME -> new DrainSite();
           case UndrainSite.NAME -> new UndrainSite();
           case ConfirmSite.NAME -> new ConfirmSite();
@@ -105,18 +110,32 @@ final class CommandWords {
     return remaining;
   }
 
+  private List<Integer> readIntegerList() {
+    return Stream.of(readWord().split(",", -1))
+        .map(word -> parseNumber(word, Integer::valueOf, Integer.SIZE))
+        .toList();
+  }
+
   private int readInteger() {
-    String word = readWord();
+    return parseNumber(readWord(), Integer::valueOf, Integer.SIZE);
+  }
+
+  private long readLong() {
+    return parseNumber(readWord(), Long::valueOf, Long.SIZE);
+  }
+
+  private <N> N parseNumber(String word, Function<String, N> parser, int bitCount) {
     try {
-      return Integer.parseInt(word.strip());
+      return parser.apply(word.strip());
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
-              "argument %d of %s is '%s'; expected a 32-bit integer",
+              "argument %d of %s is '%s'; expected a %d-bit integer",
               index - 1,
               words.get(0),
-              word),
+              word,
+              bitCount),
           e);
     }
   }

@@ -95,6 +95,16 @@ public sealed interface MembershipCommand extends AdminCommand {
     }
   }
 
+  /** Tells an empty site which cluster it belongs to. A site that knows one keeps that. */
+  record SetClusterId(long clusterId) implements MembershipCommand {
+    static final String NAME = "set-cluster-id";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, clusterId);
+    }
+  }
+
   /** Makes the site forget a site that has left. */
   record UnregisterSite(int siteId) implements MembershipCommand {
     static final String NAME = "unregister-site";

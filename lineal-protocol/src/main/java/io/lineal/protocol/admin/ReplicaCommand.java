@@ -1,6 +1,7 @@
 package io.lineal.protocol.admin;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies to the node's own replicas. It is answered at once; the node status shows the effect. */
@@ -76,6 +77,17 @@ public sealed interface ReplicaCommand extends AdminCommand {
     @Override
     public List<String> toWords() {
       return Stream.concat(Stream.of(NAME), siteNames.stream()).toList();
+    }
+  }
+
+  /** Tells a site that was taken over the incarnation of its fence in each partition. */
+  record RetireSite(List<Integer> incarnations) implements ReplicaCommand {
+    static final String NAME = "retire-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(
+          NAME, incarnations.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
   }
 

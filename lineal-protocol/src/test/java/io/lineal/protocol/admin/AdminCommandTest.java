@@ -22,6 +22,8 @@ class AdminCommandTest {
           "remove-queue-node host:1",
           "register-site 3 eu",
           "unregister-site 3",
+          "set-cluster-id -9000000000",
+          "retire-site 1,0,3",
           "drain-site",
           "undrain-site",
           "confirm-site",

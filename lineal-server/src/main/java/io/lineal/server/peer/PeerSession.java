@@ -56,7 +56,7 @@ final class PeerSession {
       hasWarned = true;
       LOG.warn(
           "Ignoring a node that claims to be of site {}: it does not answer at that site's configured addresses."
-              + " It is of another cluster, or this node must restart with a current configuration file",
+              + " It is of another cluster, or this node has an outdated configuration file; run `site rebuild` with a current one",
           received.siteName());
     }
     return null;

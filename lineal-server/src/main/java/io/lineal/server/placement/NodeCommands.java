@@ -18,6 +18,7 @@ import io.lineal.protocol.admin.MembershipCommand.ListNodes;
 import io.lineal.protocol.admin.MembershipCommand.RegisterSite;
 import io.lineal.protocol.admin.MembershipCommand.RemoveQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.RemoveStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.SetClusterId;
 import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMember;
@@ -86,6 +87,7 @@ public final class NodeCommands {
           queue.updateMembership(current -> current.removeNode(address));
       case RegisterSite(int id, String name) ->
           placement.update(current -> current.addSite(id, Checks.checkName(name)));
+      case SetClusterId(long id) -> placement.update(current -> current.withClusterId(id));
       case UnregisterSite(int id) -> unregisterSite(id);
     }
     return createReport();

@@ -12,7 +12,8 @@ public enum SiteRank {
   EMPTY,
   ACTIVE;
 
-  private static final Set<State> EMPTY_STATES = Set.of(State.JOINING, State.LOST, State.EXHAUSTED);
+  private static final Set<State> EMPTY_STATES =
+      Set.of(State.JOINING, State.LOST, State.EXHAUSTED, State.SOURCELESS);
 
   static SiteRank fromStates(Collection<State> replicaStates) {
     if (replicaStates.contains(State.RETIRED) || replicaStates.contains(State.REMOVED)) {

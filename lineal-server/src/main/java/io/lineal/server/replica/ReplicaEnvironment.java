@@ -88,7 +88,7 @@ public record ReplicaEnvironment(
         partition,
         config.partitionCount(),
         RANDOM.nextLong(),
-        settings.importsByValue(),
+        /* importsByValue= */ true,
         settings.suspicionTimeout(),
         settings.leaseDuration(),
         settings.appendInterval(),

@@ -1,0 +1,14 @@
+# 191. `site add` returns while a cut-off site's writes are missing
+
+State: fixed
+
+A lead from reading, by a model tester of sites. The test then showed it.
+
+**Cause.** A new site serves once it has what the *reachable* sites have (A2), and the command returned at that point.
+
+**Fix.** The command also waits until each partition has been at most 2 s behind every site that served at its start, and names a site that is unreachable (`AdditionProgress`).
+The new site itself still serves meanwhile: it is as current as the others, and if it stayed `COPYING` it could not vote in a takeover of the cut-off site.
+
+**Cost.** The command waits for the end of such a cut.
+
+**Test.** `SiteCommandFaultTest.checkPrefixRemovalDuringCut` runs the command during its cut.
