@@ -24,6 +24,9 @@ public interface NodeView {
   /** Returns true if {@code node}, of this site, is this node or is connected to it. */
   boolean isReachable(int node);
 
+  /** Notes that a client on another host reaches this node. */
+  default void recordClientInput() {}
+
   /** Collects the state of this node's replicas from their threads. */
   CompletableFuture<NodeStatus> collectStatus();
 

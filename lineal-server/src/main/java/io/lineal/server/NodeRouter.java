@@ -12,6 +12,7 @@ import io.lineal.core.message.MessageValidator;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.net.HostResolver;
+import io.lineal.net.RemoteInputNotifier;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.admin.AdminCommand;
@@ -163,6 +164,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     int shardIndex = hello.shard() % shards.size();
     if (hello.node() == HelloFrame.CLIENT) {
       checkCluster(hello);
+      RemoteInputNotifier.addToChannel(channel, monitor::recordClientInput);
       return clientsByShard
           .get(shardIndex)
           .createConnection(hello, authenticateClient(hello, channel));

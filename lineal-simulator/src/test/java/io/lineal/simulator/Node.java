@@ -42,6 +42,7 @@ final class Node {
   private List<Integer> localPlacement;
   private Duration leaseDuration;
   private boolean stopping;
+  private boolean onLeadingSide;
   private long warmNanos;
   private long nanosPerChange;
   private long timedChangeCount;
@@ -65,6 +66,11 @@ final class Node {
     environment.trace("%s has a clock error of %d ms", this, millis);
     expiryClockErrorMillis = millis;
     getProcess().setExpiryClockError(millis);
+  }
+
+  /** H5: makes this node's side lead during any cut within its site. */
+  void markLeadingSide() {
+    onLeadingSide = true;
   }
 
   void setSlowRequestListener(Consumer<SlowRequest> listener) {
@@ -294,6 +300,16 @@ final class Node {
     @Override
     public long getLeaderSilenceNanos() {
       return cluster.nodes.stream().anyMatch(this::announcesLeadership) ? 0 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean shouldReplaceLeader() {
+      return onLeadingSide && getLeaderSilenceNanos() > 0;
+    }
+
+    @Override
+    public boolean shouldKeepLeadership() {
+      return onLeadingSide;
     }
 
     private boolean announcesLeadership(Node peer) {

@@ -122,6 +122,11 @@ public final class SiteContacts {
                 && clock.getNanosSince(contactStartNanos[site]) >= STABLE_NANOS);
   }
 
+  /** Returns true if other sites exist, and none of them is stable. */
+  public boolean isCutFromAllSites() {
+    return getStableSites() == 0 && selectSites(this::isActiveSite) != 0;
+  }
+
   /** Returns true if {@code otherSites} has every site that this replica reaches, and more. */
   public boolean isExceededBy(int otherSites) {
     int reachedSites = getReachedSites();

@@ -1,6 +1,7 @@
 package io.lineal.core.role;
 
 import io.lineal.core.health.RunClock;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
@@ -16,6 +17,9 @@ final class LeaderDetector {
 
   /** The further wait for a replica whose process is known to run, but whose thread is silent. */
   private static final long LIVE_PROCESS_ALLOWANCE_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /** A node that was cut from everything may reach its queue this much sooner than its leader. */
+  private static final long RECONNECTION_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long TAIL_PROBE_DELAY_NANOS = 2 * RunClock.TICK_NANOS;
   private static final long UNKNOWN_TAIL = Long.MIN_VALUE;
@@ -127,7 +131,10 @@ final class LeaderDetector {
         runtime.transport().getLeaderSilenceNanos() < limitNanos
             && silenceNanos < timeoutNanos + LIVE_PROCESS_ALLOWANCE_NANOS;
     boolean isAppending =
-        tailGrew && clock.getNanosSince(tailGrowthNanos) < limitNanos && !isLeaderIsolated();
+        tailGrew
+            && clock.getNanosSince(tailGrowthNanos) < limitNanos
+            && !isLeaderIsolated()
+            && !isOnLeadingSide();
     return silenceNanos >= limitNanos
         && !isProcessRunning
         && !isAppending
@@ -150,6 +157,16 @@ final class LeaderDetector {
   private boolean isLeaderIsolated() {
     return context.health().getSiteContacts().getStableSites() != 0
         && context.statusInbox().isSiteUnheard();
+  }
+
+  /** H5: returns true if this standby is fit to lead, and its side of a cut is to. */
+  private boolean isOnLeadingSide() {
+    Impairment impairment = context.health().getImpairment();
+    return runtime.transport().shouldReplaceLeader()
+        && context.eligibility().isPromotable()
+        && (impairment == Impairment.NONE || impairment == Impairment.LEADER_UNREACHABLE)
+        && !context.health().getSiteContacts().isCutFromAllSites()
+        && clock.getNanosSince(queueLossNanos) >= RECONNECTION_NANOS;
   }
 
   private long getSilenceNanos() {

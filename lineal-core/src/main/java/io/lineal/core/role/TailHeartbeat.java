@@ -47,14 +47,14 @@ final class TailHeartbeat {
     if (isIdle
         && standbys.isAnySilent(MIN_SILENCE_NANOS, MAX_SILENCE_NANOS)
         && !health.isImpaired()
-        && isReached()) {
+        && (isReached() || replica.runtime().transport().shouldKeepLeadership())) {
       commitLog.addBarrier(() -> {});
     }
   }
 
   /**
    * Returns true if a client or another site reaches this leader. Otherwise it appends nothing, so
-   * that its standby replaces it.
+   * that its standby replaces it, unless its side of a cut is to lead.
    */
   private boolean isReached() {
     return health.getSiteContacts().getReachedSites() != 0

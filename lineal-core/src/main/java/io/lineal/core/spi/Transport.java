@@ -48,4 +48,17 @@ public interface Transport {
    * partition. Announcements come from a thread that the load of the replicas does not delay.
    */
   long getLeaderSilenceNanos();
+
+  /**
+   * H5: returns true if a cut within the site separates this node from the partition's leader, and
+   * this node's side is to lead.
+   */
+  default boolean shouldReplaceLeader() {
+    return false;
+  }
+
+  /** H5: returns true if this node is to stay the leader during a cut, even without requests. */
+  default boolean shouldKeepLeadership() {
+    return false;
+  }
 }

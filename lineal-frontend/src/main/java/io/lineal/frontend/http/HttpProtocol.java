@@ -1,12 +1,14 @@
 package io.lineal.frontend.http;
 
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.NodeView;
 import io.lineal.frontend.monitor.ActivityHistory;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.net.RemoteInputNotifier;
 import io.lineal.security.NodeSecurity;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
@@ -17,6 +19,7 @@ public final class HttpProtocol implements Listener.Protocol {
   private final EndpointDispatcher dispatcher;
   private final EventLoopGroup shards;
   private final @Nullable NodeSecurity security;
+  private final NodeView view;
   private volatile boolean draining;
 
   public HttpProtocol(
@@ -27,6 +30,7 @@ public final class HttpProtocol implements Listener.Protocol {
       ActivityHistory history,
       EventLoopGroup shards) {
     this.shards = shards;
+    view = node.view();
     security = node.security();
     dispatcher = new EndpointDispatcher(node);
     new RecordEndpoints(node, records).addRoutes(dispatcher);
@@ -37,6 +41,7 @@ public final class HttpProtocol implements Listener.Protocol {
 
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
+    RemoteInputNotifier.addToChannel(pipeline.channel(), view::recordClientInput);
     pipeline.addLast(
         new RequestDecoder(guard),
         new RequestAssembler(),

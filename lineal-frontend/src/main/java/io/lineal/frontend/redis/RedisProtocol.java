@@ -1,9 +1,11 @@
 package io.lineal.frontend.redis;
 
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.NodeView;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.net.RemoteInputNotifier;
 import io.lineal.security.Authenticator;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class RedisProtocol implements Listener.Protocol {
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
+  private final NodeView view;
   private final SlotMap slots;
   private final @Nullable Authenticator authenticator;
   private final RecordService records;
@@ -29,6 +32,7 @@ public final class RedisProtocol implements Listener.Protocol {
       RecordService records,
       ScanCoverage coverage,
       IntSupplier connectionCount) {
+    view = node.view();
     slots = new SlotMap(node, portIndex, standalone);
     authenticator = node.security() == null ? null : node.security().authenticator();
     this.records = records;
@@ -46,6 +50,7 @@ public final class RedisProtocol implements Listener.Protocol {
 
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
+    RemoteInputNotifier.addToChannel(pipeline.channel(), view::recordClientInput);
     ConnectionState state =
         new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);
     pipeline.addLast(

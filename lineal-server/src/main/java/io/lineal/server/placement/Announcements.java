@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The latest announcement of each member of the site, this node included. Ages are counted in
@@ -17,12 +18,21 @@ final class Announcements {
 
   private static final int UNREACHABLE_TICKS = 5;
 
+  /** Nodes notice a failure or a start at different times, which is no cut. */
+  private static final int PARTIAL_CUT_TICKS = 10;
+
   private final Map<Integer, Entry> entries = new HashMap<>();
   private final long failedTicks;
 
   private static final class Entry {
     List<ReplicaState> states = List.of();
+    Set<Integer> heardNodes = Set.of();
     long silentTicks = UNREACHABLE_TICKS;
+    long partialCutTicks;
+
+    boolean isReachable() {
+      return silentTicks < UNREACHABLE_TICKS;
+    }
   }
 
   /** A node that is silent for {@code rebuildDelay} counts as failed. */
@@ -35,8 +45,9 @@ final class Announcements {
     nodes.forEach(node -> entries.computeIfAbsent(node, _ -> new Entry()));
   }
 
-  /** Records the replicas of {@code node}. Returns true if that changed anything. */
-  boolean put(int node, List<ReplicaState> states) {
+  /** Records the announcement of {@code node}. Returns true if that changed the snapshot. */
+  boolean put(int node, NodeMessage.Announcement announcement) {
+    List<ReplicaState> states = announcement.states();
     Entry entry = entries.get(node);
     if (entry == null) {
       return false;
@@ -44,6 +55,7 @@ final class Announcements {
     boolean changed = entry.silentTicks >= UNREACHABLE_TICKS || !states.equals(entry.states);
     entry.silentTicks = 0;
     entry.states = states;
+    entry.heardNodes = Set.copyOf(announcement.heardNodes());
     return changed;
   }
 
@@ -64,17 +76,57 @@ final class Announcements {
       entry.silentTicks++;
       changed |= entry.silentTicks == UNREACHABLE_TICKS || entry.silentTicks == failedTicks;
     }
+    Set<Integer> heardBySide = listHeardBySide();
+    for (Entry entry : entries.values()) {
+      boolean wasPartlyCut = entry.partialCutTicks >= PARTIAL_CUT_TICKS;
+      boolean missesNode = entry.isReachable() && !entry.heardNodes.containsAll(heardBySide);
+      entry.partialCutTicks = missesNode ? entry.partialCutTicks + 1 : 0;
+      changed |= wasPartlyCut != (entry.partialCutTicks >= PARTIAL_CUT_TICKS);
+    }
     return changed;
+  }
+
+  Set<Integer> getMembers() {
+    return entries.keySet();
+  }
+
+  Set<Integer> listReachableNodes() {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getValue().isReachable())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the members that some reachable node hears. */
+  Set<Integer> listHeardBySide() {
+    return entries.values().stream()
+        .filter(Entry::isReachable)
+        .flatMap(entry -> entry.heardNodes.stream())
+        .filter(entries::containsKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the shortest silence of an unreachable member, or 0 if there is none. */
+  long computeShortestSilenceTicks() {
+    return entries.values().stream()
+        .filter(entry -> !entry.isReachable())
+        .mapToLong(entry -> entry.silentTicks)
+        .min()
+        .orElse(0);
   }
 
   SiteHealth createSnapshot() {
     Set<Integer> reachableNodes = new HashSet<>();
     Set<Integer> failedNodes = new HashSet<>();
+    Set<Integer> partlyCutNodes = new HashSet<>();
     Map<Integer, Map<Integer, ReplicaState>> statesByPartition = new HashMap<>();
     entries.forEach(
         (node, entry) -> {
-          if (entry.silentTicks < UNREACHABLE_TICKS) {
+          if (entry.isReachable()) {
             reachableNodes.add(node);
+            if (entry.partialCutTicks >= PARTIAL_CUT_TICKS) {
+              partlyCutNodes.add(node);
+            }
             entry.states.forEach(
                 state ->
                     statesByPartition
@@ -84,6 +136,6 @@ final class Announcements {
             failedNodes.add(node);
           }
         });
-    return new SiteHealth(reachableNodes, failedNodes, statesByPartition);
+    return new SiteHealth(reachableNodes, failedNodes, partlyCutNodes, statesByPartition);
   }
 }

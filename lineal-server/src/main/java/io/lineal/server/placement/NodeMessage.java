@@ -17,8 +17,8 @@ import java.util.List;
 public sealed interface NodeMessage {
   int VERSION = 3;
 
-  /** The sender's replicas, sent to every node of its site. */
-  record Announcement(List<ReplicaState> states) implements NodeMessage {}
+  /** The sender's replicas, and the nodes that it hears. Sent to every node of its site. */
+  record Announcement(List<ReplicaState> states, List<Integer> heardNodes) implements NodeMessage {}
 
   /** The partitions that the sender leads, sent to its site's coordinator. */
   record Loads(List<PartitionLoad> loads) implements NodeMessage {}
@@ -51,6 +51,7 @@ public sealed interface NodeMessage {
       case Announcement announcement -> {
         output.writeByte(0);
         MetadataEncoding.writeList(output, announcement.states(), ReplicaState::write);
+        MetadataEncoding.writeList(output, announcement.heardNodes(), DataOutput::writeInt);
       }
       case Loads loads -> {
         output.writeByte(1);
@@ -71,7 +72,10 @@ public sealed interface NodeMessage {
   private static NodeMessage read(DataInput input) throws IOException {
     int type = input.readByte();
     return switch (type) {
-      case 0 -> new Announcement(MetadataEncoding.readList(input, ReplicaState::read));
+      case 0 ->
+          new Announcement(
+              MetadataEncoding.readList(input, ReplicaState::read),
+              MetadataEncoding.readList(input, DataInput::readInt));
       case 1 -> new Loads(MetadataEncoding.readList(input, PartitionLoad::read));
       case 2 ->
           new RemotePlacement(

@@ -121,7 +121,7 @@ public final class PlacementService {
   public void handleMessage(int node, byte[] bytes) {
     switch (NodeMessage.decode(bytes)) {
       case NodeMessage.Announcement announcement ->
-          controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement.states()));
+          controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement));
       case NodeMessage.Loads report ->
           report.loads().stream()
               .filter(load -> load.partition() < config.partitionCount())

@@ -10,11 +10,13 @@ import java.util.Set;
  * What the members of a site last announced. Nobody modifies it.
  *
  * @param failedNodes the nodes that have been silent for {@code failover.rebuild_delay}
+ * @param partlyCutNodes the reachable nodes that do not hear a node which another one hears
  * @param statesByPartition by partition and node, the replicas of the reachable nodes
  */
 public record SiteHealth(
     Set<Integer> reachableNodes,
     Set<Integer> failedNodes,
+    Set<Integer> partlyCutNodes,
     Map<Integer, Map<Integer, ReplicaState>> statesByPartition) {
 
   ReplicaState getState(int node, int partition) {

@@ -5,6 +5,7 @@ import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.net.Shard;
@@ -27,11 +28,14 @@ public final class SiteMonitor {
   private final PeerLinks links;
   private final PushPacer pushPacer;
   private final Announcements announcements;
+  private final CutPolicy cutPolicy;
   private final Map<Integer, Long> leaderAnnouncementNanos = new ConcurrentHashMap<>();
   private final Set<Integer> stalledShards = ConcurrentHashMap.newKeySet();
   private Placement placement;
   private long clusterId;
   private volatile SiteView view;
+  private volatile CutPolicy.Decision cutDecision = CutPolicy.Decision.PASSIVE;
+  private volatile boolean hasClientInput;
   private boolean announcementRequested;
   private boolean refreshRequested;
   private boolean localStatesChanged;
@@ -49,6 +53,7 @@ public final class SiteMonitor {
     this.links = links;
     this.pushPacer = new PushPacer(controlShard, onTopologyChange);
     this.announcements = new Announcements(config.settings().rebuildDelay());
+    this.cutPolicy = new CutPolicy(announcements);
     this.placement = Placement.createInitial(config);
     this.view =
         SiteView.create(config, clusterId, self.site(), placement, announcements.createSnapshot());
@@ -70,6 +75,26 @@ public final class SiteMonitor {
   public long getLeaderSilenceNanos(int partition) {
     Long announcementNanos = leaderAnnouncementNanos.get(partition);
     return announcementNanos == null ? Long.MAX_VALUE : System.nanoTime() - announcementNanos;
+  }
+
+  /** See {@link Transport#shouldReplaceLeader}. May be called on any thread. */
+  public boolean shouldReplaceLeader(int partition) {
+    SiteView current = view;
+    return current.leaders().get(partition) == SiteView.NO_LEADER
+        && cutDecision.replacesLeaderAmong(current.getReplicaNodes(self.site(), partition));
+  }
+
+  /** See {@link Transport#shouldKeepLeadership}. May be called on any thread. */
+  public boolean shouldKeepLeadership() {
+    return cutDecision.keepsLeaders();
+  }
+
+  /** H5: notes that a client reaches this node. May be called on any thread. */
+  public void recordClientInput() {
+    // Every request calls this, so a write each time would contend for the cache line.
+    if (!hasClientInput) {
+      hasClientInput = true;
+    }
   }
 
   /**
@@ -115,12 +140,12 @@ public final class SiteMonitor {
     refreshViewIf(announcements.markUnreachable(node));
   }
 
-  void handleAnnouncement(int node, List<ReplicaState> states) {
+  void handleAnnouncement(int node, NodeMessage.Announcement announcement) {
     long nowNanos = System.nanoTime();
-    states.stream()
+    announcement.states().stream()
         .filter(ReplicaState::leader)
         .forEach(state -> leaderAnnouncementNanos.put(state.partition(), nowNanos));
-    refreshViewIf(announcements.put(node, states));
+    refreshViewIf(announcements.put(node, announcement));
   }
 
   /** Sets the stored placement. The view has it when this returns. */
@@ -138,6 +163,9 @@ public final class SiteMonitor {
 
   private void handleTick() {
     refreshViewIf(announcements.advanceTick());
+    cutDecision =
+        cutPolicy.computeDecision(hasClientInput, SiteNames.countSites(placement.siteNames()) > 1);
+    hasClientInput = false;
     announceToSite();
   }
 
@@ -163,9 +191,11 @@ public final class SiteMonitor {
         localStates.values().stream()
             .map(state -> isShardStalled(state.partition()) ? state.markUnhealthy() : state)
             .toList();
-    localStatesChanged |= announcements.put(self.id(), states);
+    NodeMessage.Announcement announcement =
+        new NodeMessage.Announcement(states, List.copyOf(announcements.listReachableNodes()));
+    localStatesChanged |= announcements.put(self.id(), announcement);
     refreshViewIf(localStatesChanged);
-    PeerFrame frame = new NodeMessage.Announcement(states).toFrame();
+    PeerFrame frame = announcement.toFrame();
     for (StorageNodeConfig node : site.nodes()) {
       if (node.id() != self.id()) {
         links.send(node.id(), Transport.Lane.CONTROL, frame);

@@ -99,9 +99,15 @@ public record SiteView(
   /**
    * Returns true if {@code node} is a member whose replicas serve and make progress. If no member
    * is that healthy, as under overload, those with a healthy leader are ready, or else a load
-   * balancer would have no node to use.
+   * balancer would have no node to use. A node that is cut from another one cannot serve that one's
+   * keys, so it is ready only if no healthy node hears both.
    */
   public boolean isReady(int node) {
+    if (health.partlyCutNodes().contains(node)
+        && getReachableNodes().stream()
+            .anyMatch(other -> isHealthy(other) && !health.partlyCutNodes().contains(other))) {
+      return false;
+    }
     return isHealthy(node)
         || (hasHealthyLeader(node) && getReachableNodes().stream().noneMatch(this::isHealthy));
   }
@@ -112,12 +118,10 @@ public record SiteView(
             .allMatch(state -> state.readable() && state.healthy() && hasLeader(state));
   }
 
-  /** An impaired standby may be cut off from a leader that this node's front ends do reach. */
   private boolean hasHealthyLeader(int node) {
     List<ReplicaState> states = listRequiredStates(node);
     return states.stream().anyMatch(state -> state.leader() && state.healthy())
-        && states.stream()
-            .allMatch(state -> state.readable() && (hasLeader(state) || !state.healthy()));
+        && states.stream().allMatch(state -> state.readable() && hasLeader(state));
   }
 
   private boolean hasLeader(ReplicaState state) {

@@ -45,4 +45,14 @@ record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
   public long getLeaderSilenceNanos() {
     return monitor.getLeaderSilenceNanos(partition);
   }
+
+  @Override
+  public boolean shouldReplaceLeader() {
+    return monitor.shouldReplaceLeader(partition);
+  }
+
+  @Override
+  public boolean shouldKeepLeadership() {
+    return monitor.shouldKeepLeadership();
+  }
 }

@@ -147,6 +147,7 @@ public final class ReplicaRunner {
       Replies.deliverRefusal(responder, request, Status.NOT_LEADER);
       return;
     }
+    environment.monitor().recordClientInput();
     try {
       hotKeySampler.countRequest(request);
       pendingRequests.submit(requestHandler, request, sampler.wrapResponder(request, responder));

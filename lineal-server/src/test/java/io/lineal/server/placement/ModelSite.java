@@ -147,7 +147,7 @@ final class ModelSite {
       }
       states.put(partition, byNode);
     }
-    return new SiteHealth(reachable, Set.copyOf(failedNodes), states);
+    return new SiteHealth(reachable, Set.copyOf(failedNodes), Set.of(), states);
   }
 
   private static StorageNodeConfig createNode(int id, String host) {

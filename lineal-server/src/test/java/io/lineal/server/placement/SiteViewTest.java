@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0 of a site of three nodes, which is assigned to nodes 0 and 1. */
 class SiteViewTest {
@@ -78,9 +77,6 @@ class SiteViewTest {
 
   /** Node 0 leads one of two partitions, and hears nothing from the leader of the other. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 43: a node that is cut from a leader is ready, and fails that leader's keys",
-      withExceptions = AssertionError.class)
   void readyNodeKnowsTheLeaderOfEveryPartition() {
     config = TestConfigs.create(Path.of("unused"), 1, 2, 2);
     announceStates(
@@ -90,6 +86,22 @@ class SiteViewTest {
     SiteView view = createView();
 
     assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
+  }
+
+  /** Node 2 has no replica, so none is impaired. Node 1 hears both other nodes. */
+  @Test
+  void nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth() {
+    ReplicaState leader = new ReplicaState(0, true, 1, true, true, true);
+    for (int tick = 0; tick < 10; tick++) {
+      announceStates(1, leader);
+      announceStates(2, List.of(1, 2));
+      assertThat(createView().isReady(2)).isTrue();
+      announcements.advanceTick();
+    }
+    assertThat(IntStream.range(0, 3).filter(createView()::isReady)).containsExactly(1);
+
+    announceStates(1, leader.markUnhealthy());
+    assertThat(createView().isReady(2)).isTrue();
   }
 
   @Test
@@ -157,9 +169,14 @@ class SiteViewTest {
   }
 
   private void announceStates(int node, ReplicaState... states) {
+    announceStates(node, List.of(0, 1, 2), states);
+  }
+
+  private void announceStates(int node, List<Integer> heardNodes, ReplicaState... states) {
     NodeMessage received =
-        NodeMessage.decode(new NodeMessage.Announcement(List.of(states)).toFrame().message());
-    announcements.put(node, ((NodeMessage.Announcement) received).states());
+        NodeMessage.decode(
+            new NodeMessage.Announcement(List.of(states), heardNodes).toFrame().message());
+    announcements.put(node, (NodeMessage.Announcement) received);
   }
 
   private void advanceTime(Duration duration) {
