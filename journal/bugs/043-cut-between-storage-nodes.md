@@ -1,29 +1,51 @@
-# 43. A cut between two storage nodes fails requests at ready nodes
+# 43. A cut between two storage nodes failed requests at ready nodes
 
-State: open
+State: fixed
 
 Found by a model tester (following a lead from reading).
 
 ## How it showed
 
-With the link between the two storage nodes of a site cut, 48 of 96 HTTP and Redis writes failed 40 s later, at nodes that reported ready. In a cluster of one site, two idle nodes also fence each other again and again.
-No write is lost and no answer is wrong.
+With the link between the two storage nodes of a site cut, 48 of 96 HTTP and Redis writes failed 40 s later, at nodes that reported ready. With one of three nodes isolated, 48 of 96 failed too.
+In a cluster of one site, two idle nodes also fenced each other again and again. No write was lost and no answer was wrong.
 
 ## Cause
 
-Each leader still reaches the queue, so its standby does not fence it (H4). A front end sends a request only straight to the key's leader. `SiteView.isReady` keeps a node with a healthy leader ready
-if no node is fully healthy. A leader that neither a client nor another site reaches stops appending on purpose, so that its standby replaces it; that one then does the same.
+Each leader still reached the queue, so its standby did not fence it (H4). A front end sends a request only straight to the key's leader. `SiteView.isReady` looked only at a node's own replicas, and kept a node with a healthy leader ready
+if no node was fully healthy. A leader that neither a client nor another site reaches stops appending on purpose, so that its standby replaces it; that one then did the same.
 
-## Why it is open
+## Fix
 
-No fix was built. These were considered:
+`CutPolicy` (H5) picks a side from the nodes that each node hears. No agreement through ZooKeeper is needed: two sets that each hold a majority, or half with the lowest ID, intersect, and the log's fencing makes a wrong choice safe.
 
-- Reporting such nodes as not ready leaves a load balancer with no node in a site of two, which turns half of the failures into all.
-- Letting the lower node ID take every partition works for two nodes. With three, that node may be the isolated one, and would take partitions from the majority.
-- Forwarding through a third node does not help a site of two, nor a node that is cut from all others.
+- On the leading side, a standby fences an unheard leader after 1 s although it appends, and idle leaders keep appending. The other side is left with impaired standbys, and is not ready.
+- Announcements list the nodes that their sender hears. Otherwise both ends of one cut link among three nodes would count a majority, and fence each other for ever. There no leader moves, and both ends are not ready while a third is.
+- Of two nodes, the lower may be the one that clients cannot reach. So it leads only if it reaches other sites or, in a cluster of one site, has had client input since the cut began.
+  Input from its own host counts only if it reaches a replica, so a local probe proves nothing.
+- If it has none, the higher node gets the partitions as before. After 5 s it keeps appending although it is idle, which ends the mutual fencing.
+- A standby does not do this within 5 s of losing its queue, because after a full cut the queue can return before the leader does.
+- A node that lacks the leader of one of its own partitions is never ready.
 
-A fix needs the nodes to agree, through the queue's ZooKeeper, on which side leads, and the other side to report not ready. That changes failover, and there was no time to test it.
+Rejected on paper: only reporting both nodes as not ready, which turns half of the failures into all, and forwarding through a third node, which does not help a site of two.
+
+The first version left one end of a single cut link ready. It asked whether the third node was healthy, which needs the leaders that this end cannot hear. It now asks only whether that node's replicas are impaired.
+
+## Result
+
+Both original cases have no failed write at a ready node. Two idle nodes changed leaders three times in the first 8 s, and not in the next 16 s. With writes at the higher node alone, that node took both partitions within 1 s. Each case healed within 8 s.
+
+## What remains
+
+- A partition with all its replicas on the other side, which needs four nodes. The nodes that lack it stay ready for their other keys.
+- A cut while another node is down can leave no side with half of the members. No leader moves then.
+- An idle leader learns of its replacement only at its next append, so the lower of two idle nodes can stay ready. Eight writes there all succeeded, in 1.6 s together.
+
+## Cost
+
+A cut that outlasts 1 s now costs a failover, which can leave some writes unknown, and one side takes all the load. A Java client that reaches only the other side loses the partitions that it could use before.
+`node_message` 3 has the list of heard nodes.
 
 ## Test
 
-`SiteViewTest.readyNodeKnowsTheLeaderOfEveryPartition` is expected to fail. A simulated site of two idle replicas kept one leader during a cut, so the repeated fencing has no test.
+`CutPolicyTest` (the rule), `CutWithinSiteScenarioTest` (the replicas, in the simulator), and `SiteViewTest.readyNodeKnowsTheLeaderOfEveryPartition` and `nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth`.
+No test in CI cuts real processes and checks readiness.

@@ -25,7 +25,7 @@ public interface NodeView {
   boolean isReachable(int node);
 
   /** Notes that a client on another host reaches this node. */
-  default void recordClientInput() {}
+  void recordClientInput();
 
   /** Collects the state of this node's replicas from their threads. */
   CompletableFuture<NodeStatus> collectStatus();

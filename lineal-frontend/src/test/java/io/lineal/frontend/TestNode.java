@@ -208,6 +208,9 @@ public final class TestNode implements NodeView, AutoCloseable {
   }
 
   @Override
+  public void recordClientInput() {}
+
+  @Override
   public boolean isReachable(int node) {
     return node == 0 || peerReachable;
   }

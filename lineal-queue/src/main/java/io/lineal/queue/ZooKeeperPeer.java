@@ -5,16 +5,19 @@ import com.google.common.io.ByteStreams;
 import io.lineal.net.Dialer;
 import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
+import io.lineal.security.CertificateHosts;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.server.quorum.AuthenticatedQuorumPeer;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -96,6 +99,12 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
 
   /** Sends the identity that this peer expects, and compares the answer with it. */
   private void verifyPeer(Socket socket, String bookieId, Dialer dialer) throws IOException {
+    // ZooKeeper dials an address without a name, so its handshake cannot check the host.
+    if (socket instanceof SSLSocket secured) {
+      CertificateHosts.checkHost(
+          (X509Certificate) secured.getSession().getPeerCertificates()[0],
+          dialer.getTarget().host());
+    }
     QueueNodeIdentity expected = new QueueNodeIdentity(identity.get().site(), bookieId);
     socket.getOutputStream().write(expected.encode());
     DataInputStream input = new DataInputStream(socket.getInputStream());

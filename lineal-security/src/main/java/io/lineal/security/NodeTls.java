@@ -19,6 +19,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +29,19 @@ public final class NodeTls {
 
   private final Path credentialFile;
   private final Path trustFile;
+  private final @Nullable String host;
   private final MemoryFile validatedCredential = new MemoryFile();
   private final MemoryFile validatedAuthorities = new MemoryFile();
   private volatile TlsMaterial material;
 
+  /** Uses the node's credential only as a client, for which its host does not matter. */
   public NodeTls(SecurityDirectory directory, String nodeName) throws IOException {
+    this(directory, nodeName, null);
+  }
+
+  /** Refuses, now and at each reload, a certificate that is not valid for {@code host}. */
+  NodeTls(SecurityDirectory directory, String nodeName, @Nullable String host) throws IOException {
+    this.host = host;
     credentialFile = directory.getNodeFile(nodeName);
     trustFile = directory.getTrustFile();
     if (!Files.exists(credentialFile)) {
@@ -136,7 +145,14 @@ public final class NodeTls {
   private TlsMaterial createMaterial(Credential credential, List<X509Certificate> authorities)
       throws IOException {
     try {
+      if (host != null) {
+        CertificateHosts.checkHost(credential.certificate(), host);
+      }
       return TlsMaterial.create(credential, authorities);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IOException(
+          "%s: %s; replace it with 'lineal certs renew'".formatted(credentialFile, e.getMessage()),
+          e);
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "%s (%s) has expired or is not from a CA in %s: %s"

@@ -3,6 +3,7 @@ package io.lineal.security;
 import io.lineal.config.ClusterConfig;
 import io.lineal.files.DurableFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -47,7 +48,7 @@ public record SecurityDirectory(Path root) {
     return root.resolve("private").resolve("issuer.pem");
   }
 
-  /** Replaces {@code file} atomically with one that only its owner can read. */
+  /** Replaces {@code file} atomically. A new one is readable only by its owner. */
   static void writeSecret(Path file, String content) throws IOException {
     writeFile(file, content, "rw-------");
   }
@@ -65,6 +66,28 @@ public record SecurityDirectory(Path root) {
             ".",
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-    DurableFiles.move(Files.writeString(temporaryFile, content), file);
+    try {
+      Files.writeString(temporaryFile, content);
+      if (Files.exists(file)) {
+        copyAccessRights(file, temporaryFile);
+      }
+      DurableFiles.move(temporaryFile, file);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** A node that can no longer read a file keeps its old content, such as a removed identity. */
+  private static void copyAccessRights(Path source, Path target) throws IOException {
+    try {
+      for (String attribute : List.of("unix:uid", "unix:gid", "unix:mode")) {
+        Files.setAttribute(target, attribute, Files.getAttribute(source, attribute));
+      }
+    } catch (FileSystemException e) {
+      throw new IOException(
+          "cannot keep the owner and group of %s: %s; run the command as %s"
+              .formatted(source, e.getReason(), Files.getOwner(source).getName()),
+          e);
+    }
   }
 }

@@ -32,7 +32,7 @@ public final class SecurityLoader implements AutoCloseable {
     if (directory.isEmpty()) {
       return null;
     }
-    NodeTls tls = new NodeTls(directory.get(), node.name());
+    NodeTls tls = new NodeTls(directory.get(), node.name(), node.host());
     scheduleReload(tls::reloadFiles);
     return tls;
   }

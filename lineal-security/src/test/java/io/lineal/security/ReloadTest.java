@@ -2,6 +2,7 @@ package io.lineal.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.config.Address;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -17,6 +18,8 @@ import javax.net.ssl.X509KeyManager;
 import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a node does with files that were edited by hand, are invalid or have expired. */
 final class ReloadTest {
@@ -76,6 +79,47 @@ final class ReloadTest {
     assertThatThrownBy(() -> new NodeTls(directory, "a")).hasMessageContaining("has expired");
     assertThat(Files.getPosixFilePermissions(directory.getNodeFile("a")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void refusesToStartWithOrSwitchToTheCertificateOfAnotherHost() throws IOException {
+    Instant future = Instant.now().plusSeconds(3600);
+    CertificateAuthority authority = createAuthority(future);
+    SecurityDirectory directory = createNodeFiles(authority, future);
+    NodeTls tls = new NodeTls(directory, "a", "a.example");
+    X509KeyManager previous = tls.getKeyManager();
+
+    SecurityDirectory.writeSecret(
+        directory.getNodeFile("a"),
+        Pem.formatCredential(authority.issueCredential("b", "b.example", future)));
+
+    assertThatThrownBy(tls::reloadFiles).hasMessageContaining("not valid for the host a.example");
+    assertThat(tls.getKeyManager()).isSameAs(previous);
+    assertThatThrownBy(() -> new NodeTls(directory, "a", "a.example"))
+        .hasMessageContaining("a.pem");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.example, A.Example., true",
+    "a.example, aXexample, false",
+    "*.example, a.example, true",
+    "*.example, a.b.example, false",
+    "::1, 0:0:0:0:0:0:0:1, true",
+    "10.0.0.1, 10.0.0.2, false",
+    "10.0.0.1, common-name, true",
+    "a.example, common-name, false"
+  })
+  void matchesAHostAsHttpsDoes(String certifiedHost, String host, boolean isValid)
+      throws IOException {
+    Instant future = Instant.now().plusSeconds(3600);
+    Credential credential =
+        createAuthority(future).issueCredential("common-name", certifiedHost, future);
+
+    assertThat(
+            catchThrowable(() -> CertificateHosts.checkHost(credential.certificate(), host))
+                == null)
+        .isEqualTo(isValid);
   }
 
   @Test

@@ -27,6 +27,7 @@ import io.lineal.security.NodeTls;
 import io.lineal.security.Principal;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
+import io.lineal.server.client.PresenceReader;
 import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.net.FramedConnection;
 import io.lineal.server.net.NativeListener;
@@ -260,7 +261,10 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   @Override
   public DiagnosisCommands getDiagnosisCommands() {
     return new DiagnosisCommands(
-        environment.diagnostics(), environment.events(), config.partitionCount());
+        environment.diagnostics(),
+        environment.events(),
+        config.partitionCount(),
+        new PresenceReader(this)::readPresence);
   }
 
   @Override

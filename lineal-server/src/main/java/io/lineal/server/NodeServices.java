@@ -46,6 +46,7 @@ import io.lineal.status.MonitoringStatus;
 import io.lineal.status.NodeStatus;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -167,7 +168,13 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   @Override
   public boolean isReady() {
-    return monitor.getView().isReady(self.id());
+    return monitor.getView().isReady(self.id())
+        && (tls == null || !Instant.now().isAfter(tls.getCertificateExpiry()));
+  }
+
+  @Override
+  public void recordClientInput() {
+    monitor.recordClientInput();
   }
 
   @Override

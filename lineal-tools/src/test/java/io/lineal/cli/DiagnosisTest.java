@@ -46,7 +46,26 @@ final class DiagnosisTest {
     try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
       client.write(REMOTE_KEY, Write.update(Map.of("name", "Ada")).withMasterSite(1));
       client.update(REMOTE_KEY, Map.of("password_field", "password_value"));
+      for (String key :
+          List.of("session:native", "user:redis", "user:http", "session:hidden", "user:visible")) {
+        client.write(key, Write.update(Map.of("name", "Ada")).withMasterSite(0));
+      }
     }
+  }
+
+  @Test
+  void absentKeyIsShownOnlyToAnAdmin(@TempDir Path directory) throws IOException {
+    readNatively("user:absent", ReadOptions.ANY);
+    Path tokenFile = Files.writeString(directory.resolve("token"), reader);
+
+    for (String scope : List.of("node", "cluster")) {
+      String target = "/v1/hot-keys?scope=" + scope;
+      assertThat(sendGet(secured.readAdminToken(), target)).contains("user:absent");
+      assertThat(sendGet(reader, target)).contains("\"keys\"").doesNotContain("user:absent");
+    }
+    assertThat(secured.runCommand("hot-keys").assertSuccess().output()).contains("user:absent");
+    assertThat(secured.runCommand("hot-keys", "--token-file", tokenFile).assertSuccess().output())
+        .doesNotContain("user:absent");
   }
 
   @Test

@@ -6,14 +6,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.diagnosis.KeyFilter;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ActivityHistory;
 import io.lineal.frontend.monitor.ClusterMonitor;
-import io.lineal.security.KeyScope;
+import io.lineal.protocol.Key;
 import io.lineal.security.Right;
 import io.lineal.status.KeyText;
 import io.lineal.status.StatusJson;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,27 +41,24 @@ record DiagnosisEndpoints(NodeContext node, ClusterMonitor monitor, ActivityHist
   }
 
   private CompletableFuture<Response> listHotKeys(ApiRequest request) {
-    KeyScope keys = authorizeKeys(request);
+    KeyFilter filter = authorizeKeys(request);
     return isForCluster(request)
-        ? collectVisibleEntries(request, HOT_KEYS_PATH + "?", "keys", keys)
-        : encodeReport(
-            node.view()
-                .getDiagnostics()
-                .getHotKeys()
-                .createReport(keys::contains, getLimit(request)));
+        ? collectVisibleEntries(request, HOT_KEYS_PATH + "?", "keys", filter)
+        : filter
+            .listHotKeys(node.view().getDiagnostics().getHotKeys(), getLimit(request))
+            .thenCompose(DiagnosisEndpoints::encodeReport);
   }
 
   private CompletableFuture<Response> listSlowRequests(ApiRequest request) {
-    KeyScope keys = authorizeKeys(request);
+    KeyFilter filter = authorizeKeys(request);
     long minMillis = request.parameters().getNumber("min_ms", 0, 0, Integer.MAX_VALUE);
     return isForCluster(request)
         ? collectVisibleEntries(
-            request, SLOW_REQUESTS_PATH + "?min_ms=" + minMillis + "&", "requests", keys)
-        : encodeReport(
-            node.view()
-                .getDiagnostics()
-                .getSlowRequests()
-                .createReport(keys::contains, getLimit(request), minMillis));
+            request, SLOW_REQUESTS_PATH + "?min_ms=" + minMillis + "&", "requests", filter)
+        : filter
+            .listSlowRequests(
+                node.view().getDiagnostics().getSlowRequests(), getLimit(request), minMillis)
+            .thenCompose(DiagnosisEndpoints::encodeReport);
   }
 
   private CompletableFuture<Response> getHistory(ApiRequest request) {
@@ -66,39 +67,41 @@ record DiagnosisEndpoints(NodeContext node, ClusterMonitor monitor, ActivityHist
         : encodeReport(history.createReport());
   }
 
-  /** The other nodes answer with a node's rights, so the caller's key prefixes are applied here. */
+  /** The other nodes answer with a node's rights, so the caller's are applied here. */
   private CompletableFuture<Response> collectVisibleEntries(
-      ApiRequest request, String targetPrefix, String listName, KeyScope keys) {
+      ApiRequest request, String targetPrefix, String listName, KeyFilter filter) {
     int limit = getLimit(request);
-    int peerLimit = request.caller().policy().isRestricted() ? RequestDiagnostics.MAX_LIMIT : limit;
+    boolean seesAllKeys = !filter.policy().isRestricted() && filter.policy().hasRight(Right.ADMIN);
     return monitor
-        .queryAllNodes(targetPrefix + "limit=" + peerLimit)
-        .thenApplyAsync(
+        .queryAllNodes(
+            targetPrefix + "limit=" + (seesAllKeys ? limit : RequestDiagnostics.MAX_LIMIT))
+        .thenComposeAsync(
             answers -> {
+              List<CompletableFuture<?>> selections = new ArrayList<>();
               for (JsonNode answer : answers) {
                 if (answer.get(listName) instanceof ArrayNode entries) {
-                  List<JsonNode> visible =
-                      entries
-                          .valueStream()
-                          .filter(entry -> isVisible(entry, keys))
-                          .limit(limit)
-                          .toList();
-                  entries.removeAll().addAll(visible);
+                  selections.add(
+                      filter
+                          .selectEntries(
+                              entries.valueStream().toList(), DiagnosisEndpoints::parseKey, limit)
+                          .thenAccept(visible -> entries.removeAll().addAll(visible)));
                 }
               }
-              return encodeNodes(answers);
+              return CompletableFuture.allOf(selections.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ -> encodeNodes(answers));
             });
   }
 
-  private static boolean isVisible(JsonNode entry, KeyScope keys) {
-    return keys.contains(
-        new KeyText(entry.path("key").textValue(), entry.path("key_base64").textValue()).toKey());
+  private static Key parseKey(JsonNode entry) {
+    return new KeyText(entry.path("key").textValue(), entry.path("key_base64").textValue()).toKey();
   }
 
   /** The right is that of a scan, which lists the same keys. */
-  private static KeyScope authorizeKeys(ApiRequest request) {
+  private KeyFilter authorizeKeys(ApiRequest request) {
     request.caller().policy().checkRight(Right.READ);
-    return request.caller().policy().getKeyScope();
+    return new KeyFilter(
+        request.caller().policy(),
+        key -> node.client().getAsync(key, ReadOptions.ANY).thenApply(VersionedRecord::isPresent));
   }
 
   private static boolean isForCluster(ApiRequest request) {

@@ -54,7 +54,9 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   private CompletableFuture<Response> checkReadiness(ApiRequest request) {
     if (!node.view().isReady()) {
       throw new Problem(
-          SERVICE_UNAVAILABLE, "not_ready", "the node has not caught up, or is impaired");
+          SERVICE_UNAVAILABLE,
+          "not_ready",
+          "the node has not caught up, is impaired or cut from another, or its certificate has expired");
     }
     return completedFuture(describeHealth("ready"));
   }

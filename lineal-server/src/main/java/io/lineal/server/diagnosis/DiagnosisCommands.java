@@ -1,18 +1,34 @@
 package io.lineal.server.diagnosis;
 
 import io.lineal.config.Units;
+import io.lineal.core.spi.Responder;
+import io.lineal.frontend.diagnosis.KeyFilter;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
+import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
+import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.status.MonitoringStatus.Verification;
 import io.lineal.status.StatusJson;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that need the read right. See docs/wire-protocol.md. */
 public record DiagnosisCommands(
-    RequestDiagnostics diagnostics, MonitoringEvents events, int partitionCount) {
+    RequestDiagnostics diagnostics,
+    MonitoringEvents events,
+    int partitionCount,
+    Function<Key, CompletableFuture<Boolean>> presenceReader) {
   private static final String LIST_HOT_KEYS = "list-hot-keys";
   private static final String LIST_SLOW_REQUESTS = "list-slow-requests";
   private static final Map<String, Integer> ARGUMENT_COUNTS =
@@ -27,19 +43,18 @@ public record DiagnosisCommands(
     policy.checkRight(Right.READ);
     int expectedCount = ARGUMENT_COUNTS.getOrDefault(words.getFirst(), 0);
     Limits.checkRange("the argument count", words.size() - 1, expectedCount, expectedCount);
+    KeyFilter filter = new KeyFilter(policy, presenceReader);
     return StatusJson.format(
         switch (words.getFirst()) {
           case LIST_HOT_KEYS ->
-              diagnostics
-                  .getHotKeys()
-                  .createReport(policy.getKeyScope()::contains, parseLimit(words));
+              filter.listHotKeys(diagnostics.getHotKeys(), parseLimit(words)).join();
           case LIST_SLOW_REQUESTS ->
-              diagnostics
-                  .getSlowRequests()
-                  .createReport(
-                      policy.getKeyScope()::contains,
+              filter
+                  .listSlowRequests(
+                      diagnostics.getSlowRequests(),
                       parseLimit(words),
-                      Units.parseInteger(words.get(2)));
+                      Units.parseInteger(words.get(2)))
+                  .join();
           default -> reportVerification(words, policy);
         });
   }

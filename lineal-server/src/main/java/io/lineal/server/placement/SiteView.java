@@ -104,12 +104,17 @@ public record SiteView(
    */
   public boolean isReady(int node) {
     if (health.partlyCutNodes().contains(node)
-        && getReachableNodes().stream()
-            .anyMatch(other -> isHealthy(other) && !health.partlyCutNodes().contains(other))) {
+        && getReachableNodes().stream().anyMatch(this::isUncutAndUnimpaired)) {
       return false;
     }
     return isHealthy(node)
         || (hasHealthyLeader(node) && getReachableNodes().stream().noneMatch(this::isHealthy));
+  }
+
+  /** Unlike {@link #isHealthy}, this holds although this view lacks the leaders beyond a cut. */
+  private boolean isUncutAndUnimpaired(int node) {
+    return !health.partlyCutNodes().contains(node)
+        && listRequiredStates(node).stream().allMatch(state -> state.readable() && state.healthy());
   }
 
   private boolean isHealthy(int node) {

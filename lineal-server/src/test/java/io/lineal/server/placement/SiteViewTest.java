@@ -88,19 +88,19 @@ class SiteViewTest {
     assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
   }
 
-  /** Node 2 has no replica, so none is impaired. Node 1 hears both other nodes. */
+  /** The view of node 2, which has no replica and does not hear the leader. Node 1 hears both. */
   @Test
   void nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth() {
-    ReplicaState leader = new ReplicaState(0, true, 1, true, true, true);
+    ReplicaState standby = new ReplicaState(0, false, 1, true, true, true);
     for (int tick = 0; tick < 10; tick++) {
-      announceStates(1, leader);
+      announceStates(1, standby);
       announceStates(2, List.of(1, 2));
       assertThat(createView().isReady(2)).isTrue();
       announcements.advanceTick();
     }
-    assertThat(IntStream.range(0, 3).filter(createView()::isReady)).containsExactly(1);
+    assertThat(createView().isReady(2)).isFalse();
 
-    announceStates(1, leader.markUnhealthy());
+    announceStates(1, standby.markUnhealthy());
     assertThat(createView().isReady(2)).isTrue();
   }
 
