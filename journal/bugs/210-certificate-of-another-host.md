@@ -12,4 +12,4 @@ Commands that only borrow a node's certificate as a client do not check its host
 
 **Cost.** None.
 
-**Test.** `ReloadTest.refusesToStartWithOrSwitchToTheCertificateOfAnotherHost` and `matchesAHostAsHttpsDoes`; `StartupTest.nodeIsNotReadyOnceItsCertificateHasExpired`.
+**Test.** `ReloadTest.refusesToStartWithOrSwitchToTheCertificateOfAnotherHost` and `matchesAHostAsHttpsDoes`; `SecuredPortsTest.storageNodeIsNotReadyWhileItsCertificateHasExpired`.

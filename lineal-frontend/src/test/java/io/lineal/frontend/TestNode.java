@@ -62,6 +62,7 @@ public final class TestNode implements NodeView, AutoCloseable {
   private final Frontend frontend;
   private volatile boolean ready = true;
   private volatile boolean peerReachable = true;
+  private volatile boolean hidesRecords;
 
   public TestNode() {
     this(Settings.DEFAULTS, ConnectionLimits.DEFAULT);
@@ -183,6 +184,11 @@ public final class TestNode implements NodeView, AutoCloseable {
     ready = value;
   }
 
+  /** Makes local reads show each record as absent, as one that has expired by this node's clock. */
+  public void hideRecords() {
+    hidesRecords = true;
+  }
+
   public void setPeerReachable(boolean value) {
     peerReachable = value;
   }
@@ -281,6 +287,9 @@ public final class TestNode implements NodeView, AutoCloseable {
   public void submitRead(ReadRequest request, Responder responder) {
     ReadOptions options = ReadOptions.of(request.level()).withMinVersion(request.minVersion());
     byte[] record = site.readEncoding(request.key(), options).clone();
+    if (hidesRecords) {
+      record = RecordFormat.createHeader(RecordFormat.getVersion(record, 0), 0);
+    }
     if (getLeader(Slots.getPartition(request.key().getSlot(), leaders.length())) != 0
         || RecordFormat.getVersion(record, 0) < request.minVersion()) {
       responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);

@@ -219,8 +219,12 @@ public final class AccessPolicy {
             || write.condition() == 0
             || write.condition() == WriteRequest.IF_NEW_IMPORT;
     if (write.operation() == Operation.DELETE
+        || write.operation() == Operation.UPDATE_OR_DELETE
         || (write.operation() == Operation.REPLACE && !createsOnly)) {
       throw createRefusal("cannot replace or delete a record, which would erase excluded fields");
+    }
+    if (write.condition() == WriteRequest.IF_NO_OTHER_FIELD) {
+      throw createRefusal("cannot test for other fields, which would reveal excluded ones");
     }
     if (write.expiry().setsTime() && !createsOnly) {
       throw createRefusal("cannot let a record expire, which would erase excluded fields");

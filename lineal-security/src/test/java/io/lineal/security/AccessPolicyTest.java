@@ -34,6 +34,36 @@ final class AccessPolicyTest {
   }
 
   @Test
+  void identityWithExcludedFieldsCannotMakeAWriteDependOnThem() {
+    AccessPolicy policy = createPolicy(ALL_RIGHTS, List.of("secret"));
+
+    assertThatThrownBy(
+            () ->
+                policy.checkWrite(
+                    createWrite(Operation.UPDATE_OR_DELETE, WriteRequest.UNCONDITIONAL)))
+        .isInstanceOf(AuthorizationException.class);
+    assertThatThrownBy(
+            () ->
+                policy.checkWrite(createWrite(Operation.INCREMENT, WriteRequest.IF_NO_OTHER_FIELD)))
+        .isInstanceOf(AuthorizationException.class);
+  }
+
+  private static WriteRequest createWrite(Operation operation, long condition) {
+    byte[] fields = new FieldsBuilder().build();
+    return new WriteRequest(
+        0,
+        Key.of("user:1"),
+        0,
+        0,
+        operation,
+        fields,
+        condition,
+        1,
+        WriteRequest.AUTOMATIC_MASTER,
+        ExpiryChange.DEFAULT);
+  }
+
+  @Test
   void changeOfTheMasterIsAuditedWhicheverCheckRefusesIt() {
     assertThat(auditRefusal(() -> changeMaster(createPolicy(ALL_RIGHTS, List.of()), "other:1")))
         .contains("master_site=1 allowed=false");

@@ -13,6 +13,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.net.HostResolver;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.wire.ErrorFrame;
@@ -32,8 +33,10 @@ import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.CertificateAuthority;
 import io.lineal.security.Credential;
 import io.lineal.security.NodeTls;
+import io.lineal.security.SecurityAdmin;
 import io.lineal.security.SecurityDirectory;
 import io.lineal.server.net.NodeIdentity;
+import io.lineal.status.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -53,6 +56,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -162,6 +166,35 @@ final class SecuredPortsTest {
   @Test
   void findsTheZooKeeperLeaderOverTls() throws IOException {
     assertThat(secured.getCluster().findZooKeeperLeader(0)).isPresent();
+  }
+
+  /** The client's connection was opened earlier, and outlives the certificate. */
+  @Test
+  void storageNodeIsNotReadyWhileItsCertificateHasExpired() throws IOException {
+    StorageNodeConfig node = secured.getNode();
+    try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect();
+        SecurityAdmin admin = new SecurityAdmin(secured.getCluster().getConfig())) {
+      Callable<Boolean> isReady =
+          () ->
+              NodeStatus.parseJson(client.getAdmin().getNodeStatusAsync(node.id()).join()).ready();
+      await().atMost(SecuredCluster.TIMEOUT).until(isReady);
+      long reloadCount = countReloads(node);
+      try {
+        // The node refuses a certificate that expires before it reads the file.
+        await()
+            .atMost(SecuredCluster.TIMEOUT)
+            .until(
+                () -> {
+                  admin.renewCertificate(node, Duration.ofSeconds(3));
+                  return countReloads(node) > reloadCount;
+                });
+
+        await().atMost(SecuredCluster.TIMEOUT).until(isReady, ready -> !ready);
+      } finally {
+        admin.renewCertificate(node, Duration.ofDays(1));
+      }
+      await().atMost(SecuredCluster.TIMEOUT).until(isReady);
+    }
   }
 
   @Test

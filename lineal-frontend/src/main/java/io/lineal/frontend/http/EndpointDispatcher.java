@@ -69,8 +69,9 @@ final class EndpointDispatcher {
       HttpConnection connection,
       Function<AccessPolicy, Caller> callerFactory) {
     String token = message.getSessionTokens();
-    if (message.failure() != null && token.isEmpty()) {
-      // The token may be in the part that was not read, and an empty one would replace it.
+    if (message.failure() != null
+        && (token.isEmpty() || message.head().decoderResult().isFailure())) {
+      // A token may be in the part that was not read, and a weaker one would replace it.
       return completedFuture(message.failure().toResponse());
     }
     Session session;

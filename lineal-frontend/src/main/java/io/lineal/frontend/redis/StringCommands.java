@@ -105,6 +105,9 @@ record StringCommands(RecordService records) {
                     : failedFuture(failure));
   }
 
+  /**
+   * The local replica shows a record as absent by its own clock, so only the master decides that.
+   */
   private CompletableFuture<Boolean> tryReplaceEmpty(Invocation call, Write write, long version) {
     return records
         .read(call.caller(), call.getKey(), ReadOptions.MONOTONIC.withMinVersion(version), null)
@@ -112,7 +115,11 @@ record StringCommands(RecordService records) {
             record ->
                 ReadCommands.hasFields(record)
                     ? completedFuture(false)
-                    : tryWrite(call, write.ifVersion(record.getVersion())));
+                    : tryWrite(
+                        call,
+                        record.isPresent()
+                            ? write.ifVersion(record.getVersion())
+                            : write.ifAbsent()));
   }
 
   private CompletableFuture<Reply> setExpiring(Invocation call, ExpiryOption option) {
@@ -174,12 +181,21 @@ record StringCommands(RecordService records) {
   }
 
   private CompletableFuture<Reply> incrementValue(Invocation call, long amount) {
+    Write increment = Write.increment(FIELD_NAME, amount);
+    if (!call.caller().policy().hasExcludedFields()) {
+      return writeIncrement(call, increment.ifNoOtherField());
+    }
+    // The master's condition would reveal an excluded field, which a read omits.
     return records
-        .write(
-            call.caller(),
-            call.getKey(),
-            Write.increment(FIELD_NAME, amount).ifNoOtherField(),
-            null)
+        .read(call.caller(), call.getKey(), ReadOptions.LATEST, null)
+        .thenCompose(
+            record ->
+                isHash(record) ? completedFuture(WRONG_TYPE) : writeIncrement(call, increment));
+  }
+
+  private CompletableFuture<Reply> writeIncrement(Invocation call, Write increment) {
+    return records
+        .write(call.caller(), call.getKey(), increment, null)
         .thenApply(result -> Reply.integer(result.value()))
         .exceptionally(
             failure ->

@@ -103,8 +103,12 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   private CompletableFuture<Reply> removeFields(Invocation call) {
     FieldsBuilder fields = new FieldsBuilder();
     call.getWordsFrom(2).forEach(fields::remove);
+    Write write =
+        call.caller().policy().hasExcludedFields()
+            ? Write.update(fields.build())
+            : Write.updateOrDelete(fields.build());
     return records
-        .write(call.caller(), call.getKey(), Write.updateOrDelete(fields.build()), null)
+        .write(call.caller(), call.getKey(), write, null)
         .thenApply(result -> Reply.integer(result.affectedCount()));
   }
 

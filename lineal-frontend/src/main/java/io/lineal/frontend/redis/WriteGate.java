@@ -18,8 +18,8 @@ final class WriteGate {
   /** After a longer wait, the client may have sent later writes to the successor of this node. */
   private static final long MAX_RETRY_AGE_NANOS = Limits.DEFAULT_TIMEOUT.toNanos() / 2;
 
-  private static final Reply OVERTAKEN =
-      Reply.error("REFUSED a later write to the key has run since this command got TRYAGAIN");
+  private static final Reply.Refusal OVERTAKEN =
+      new Reply.Refusal("REFUSED a later write to the key has run since this command got TRYAGAIN");
 
   private final RefusedWrites refusedWrites = new RefusedWrites();
   private final PendingRetries pendingRetries = new PendingRetries();
@@ -48,6 +48,7 @@ final class WriteGate {
   CompletableFuture<Reply> runWrite(
       Invocation call, long sequence, Arrival arrival, Supplier<CompletableFuture<Reply>> write) {
     if (!pendingRetries.tryStartWrite(call, arrival.earliestNanos())) {
+      refusedWrites.add(sequence, call.keys(), OVERTAKEN);
       return completedFuture(OVERTAKEN);
     }
     Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, call.keys(), arrival);

@@ -67,6 +67,9 @@ final class HttpConnectionTest {
     assertThat(exchangeText("GET / HTTP/1.1\r\nCookie: " + padding + "\r\n" + tokenLine + "\r\n"))
         .startsWith("HTTP/1.1 431 ")
         .doesNotContainIgnoringCase("Lineal-Session");
+    assertThat(exchangeText("GET / HTTP/1.1\r\n" + tokenLine.repeat(1000) + "\r\n"))
+        .startsWith("HTTP/1.1 431 ")
+        .doesNotContainIgnoringCase("Lineal-Session");
   }
 
   /** The bytes of the unpaired surrogate U+D8A0 in UTF-16BE are valid UTF-8 too. */

@@ -13,12 +13,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write's timeout counts from its arrival at the host, whatever delays it afterwards. */
 final class RequestDeadlineTest {
@@ -116,6 +118,41 @@ final class RequestDeadlineTest {
 
       assertThat(socket.readToEnd()).containsOnlyOnce("HTTP/1.1 200 ");
     }
+  }
+
+  /**
+   * The test stands in for a network that holds the first write until its client has given up.
+   * Nothing tells it from a new one: journal/bugs/025-paused-node-applies-abandoned-write.md.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 25: a Redis write that the network delays overwrites a later one",
+      withExceptions = AssertionError.class)
+  void redisWriteThatTheNetworkDelaysOverwritesNoLaterOne() {
+    node.getSite().update("k", Map.of("a", "later"));
+
+    await().until(() -> !redis.call("HSET k a 1").contains("the timeout expired"));
+
+    assertThat(node.getSite().get("k").getString("a")).isEqualTo("later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 25: an HTTP write that the network delays overwrites a later one",
+      withExceptions = AssertionError.class)
+  void httpWriteThatTheNetworkDelaysOverwritesNoLaterOne() {
+    node.getSite().update("k", Map.of("a", "later"));
+
+    await()
+        .until(
+            () -> {
+              try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+                socket.send(formatPut("k"));
+                return !socket.readLine().startsWith("HTTP/1.1 503 ");
+              }
+            });
+
+    assertThat(node.getSite().get("k").getString("a")).isEqualTo("later");
   }
 
   @Test

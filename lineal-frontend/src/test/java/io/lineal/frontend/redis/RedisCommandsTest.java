@@ -106,6 +106,18 @@ final class RedisCommandsTest {
   }
 
   @Test
+  void createsNoStringOverOneThatHasExpiredOnlyByTheLocalClock() throws IOException {
+    node.hideRecords();
+    assertTranscript(
+        """
+        SET lock 1 NX => +OK
+        SET lock 2 NX => $-1
+        SETNX lock 3  => :0
+        GET lock      => 1
+        """);
+  }
+
+  @Test
   void createsAStringOverARecordWithoutFields() throws IOException {
     for (String key : List.of("a", "b", "c")) {
       node.getSite().write(key, Write.replace(Map.of()));

@@ -30,6 +30,7 @@ import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,7 @@ final class RedisIdentityTest {
     String token = Tokens.generateToken();
     try (SecurityAdmin admin = new SecurityAdmin(config);
         Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
-      addServiceIdentity(admin, token);
+      addServiceIdentity(admin, token, List.of());
       int port = bindRedisPort(listener, config);
       try (TestSocket service = new TestSocket(port);
           TestSocket probe = new TestSocket(port)) {
@@ -74,6 +75,27 @@ final class RedisIdentityTest {
     }
   }
 
+  @Test
+  void identityWithExcludedFieldsNeitherDeletesARecordNorDetectsThem(@TempDir Path directory)
+      throws IOException {
+    ClusterConfig config = createSecuredConfig(directory);
+    String token = Tokens.generateToken();
+    node.getSite().update("visible", Map.of("name", "Ada"));
+    node.getSite().update("hidden", Map.of("password", "secret"));
+    try (SecurityAdmin admin = new SecurityAdmin(config);
+        Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
+      addServiceIdentity(admin, token, List.of("password"));
+      try (TestSocket service = new TestSocket(bindRedisPort(listener, config))) {
+        assertThat(service.call("AUTH " + token)).isEqualTo("+OK");
+
+        assertThat(service.call("INCR visible")).startsWith("-WRONGTYPE");
+        assertThat(service.call("INCR hidden")).isEqualTo(":1");
+        assertThat(service.call("HDEL visible name")).isEqualTo(":1");
+        assertThat(node.getSite().get("visible").isPresent()).isTrue();
+      }
+    }
+  }
+
   /** The refusal can also arrive as a reset of the connection. */
   @Test
   @ExpectedToFail(
@@ -87,7 +109,7 @@ final class RedisIdentityTest {
         new ConnectionLimits(/* maxConnections= */ 1, /* sharedBytes= */ 1 << 20, TIMEOUT, TIMEOUT);
     try (SecurityAdmin admin = new SecurityAdmin(config);
         Listener listener = new Listener(limits, null)) {
-      addServiceIdentity(admin, token);
+      addServiceIdentity(admin, token, List.of());
       int port = bindRedisPort(listener, config);
       try (TestSocket anonymous = new TestSocket(port)) {
         assertThat(anonymous.call("PING")).startsWith("-NOAUTH");
@@ -99,14 +121,15 @@ final class RedisIdentityTest {
     }
   }
 
-  private static void addServiceIdentity(SecurityAdmin admin, String token) throws IOException {
+  private static void addServiceIdentity(
+      SecurityAdmin admin, String token, List<String> excludedFields) throws IOException {
     admin.createMissingFiles(Duration.ofDays(1));
     admin.addIdentity(
         new Identity(
             "service",
             Set.of(Right.READ, Right.WRITE),
             List.of(),
-            List.of(),
+            excludedFields,
             /* readsLatest= */ false,
             ConsistencyRules.INHERITED,
             Tokens.computeHash(token),

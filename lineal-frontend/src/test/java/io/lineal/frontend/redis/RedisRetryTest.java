@@ -48,6 +48,36 @@ final class RedisRetryTest {
   }
 
   @Test
+  void refusesThePipelinedWritesBehindAnOvertakenRetry() throws IOException {
+    refuseNextWrite();
+    assertThat(socket.call("HSET a x old")).startsWith("-TRYAGAIN");
+    assertThat(socket.call("HSET a x new")).isEqualTo(":1");
+    socket.send("HSET a x old\r\nHSET a y 1\r\n");
+
+    assertThat(socket.readReplies(2)).allMatch(reply -> reply.startsWith("-REFUSED a later write"));
+  }
+
+  /**
+   * The test node is first the old leader, then the new one. It cannot tell that both connections
+   * are one client's: journal/bugs/029-redis-retry-overwrites-later-write.md.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 29: a cluster client's redirected write overwrites its later one",
+      withExceptions = AssertionError.class)
+  void redirectedWriteOverwritesNoLaterOneOfItsClient() throws IOException {
+    node.setLeader(1, 1);
+    await().until(() -> socket.call("HSET a x old").startsWith("-MOVED"));
+    node.setLeader(1, 0);
+    try (TestSocket newLeader = new TestSocket(node.getConfig(0).respPort())) {
+      await().until(() -> newLeader.call("HSET a x new").startsWith(":"));
+      await().until(() -> !newLeader.call("HSET a x old").contains("the timeout expired"));
+    }
+
+    assertThat(node.getSite().get("a").getString("x")).isEqualTo("new");
+  }
+
+  @Test
   void acceptsARetryThatNoWriteToItsKeyHasOvertaken() throws IOException {
     for (int index = 0; index < 3; index++) {
       refuseNextWrite();

@@ -31,5 +31,4 @@ public record PresenceReader(ClientService service) {
     replica.getShard().executeUnlessShutDown(() -> replica.handleRequest(read, responder));
     return presence.orTimeout(TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
   }
-
 }

@@ -1,27 +1,18 @@
 package io.lineal.server.diagnosis;
 
 import io.lineal.config.Units;
-import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.KeyFilter;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
-import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
-import io.lineal.protocol.ReadLevel;
-import io.lineal.protocol.ReadRequest;
-import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
-import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.status.MonitoringStatus.Verification;
 import io.lineal.status.StatusJson;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The commands that need the read right. See docs/wire-protocol.md. */
 public record DiagnosisCommands(
