@@ -1,22 +1,28 @@
 # 90. Rebuilds and takeovers that never end
 
-State: open
+State: partly fixed
 
-Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). Two now have a scripted test. No fix was attempted, and none was run on real processes.
+Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). None was run on real processes.
 
 | Case | State |
 | --- | --- |
-| The only older site is destroyed while two are added | Open. `StalledRecoveryScenarioTest.rebuildEndsIfTheOnlyOlderSiteIsLostWhileTwoAreAdded` is expected to fail |
-| By reference, a takeover's merge does not salvage | Open. `StalledRecoveryScenarioTest.takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge` is expected to fail |
-| By reference, a lone site, an old disk that skipped its trimmed log, or an incomplete leader stalls | Open. No test, and not run again |
-| Forced seed 8201985 never ends | Not run again |
+| The only older site is destroyed while two are added | Fixed: the rebuild is refused at once. `StalledRecoveryScenarioTest.rebuildIsRefusedIfTheOnlyOlderSiteIsLostWhileTwoAreAdded` |
+| By reference, a takeover's merge does not salvage | Open for logs of earlier releases. `StalledRecoveryScenarioTest.takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge` is expected to fail |
+| By reference, a lone site, an old disk that skipped its trimmed log, or an incomplete leader stalls | Open for logs of earlier releases. No test, and not run again |
+| Forced seed 8201985 never ends | Not reproduced: a seed names the same run only at one commit |
+
+No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The two open rows therefore need a log that an earlier release wrote by reference, and that is still untrimmed when its site's storage disks are lost. I attempted no fix for that remainder.
 
 ## Two added sites
 
-One added site hears from no other site until site 0 has been destroyed, and then first from the empty site 0. After 120 s of orders to rebuild, site 0 is still `LOST` and awaits both added sites, which are `COPYING`.
-The cause was not traced, so it may differ from the seed's. The script imports by reference; imports by value were not tried.
+Site 0 stayed `LOST`, and awaited both added sites, which stayed `COPYING` and awaited it.
 
-Five other orders of events recovered: in one both added sites were reachable again right after the destruction, and in four the first added site served by then.
+**Cause.** `MembershipExchange.listUnavailableSites` accepts a site that is being added only beside one that has served. That is right, since no complete copy is left, but nothing said so, and `site rebuild` waited for an hour.
+
+**Fix.** The partition reports the new state `SOURCELESS`, and the command fails at once: recover the disks, or restore a backup. Nothing is deleted.
+
+The test used to expect `SERVING`. In its script neither added site has a record, so that would have served an empty cluster as the rebuilt one. I also did not rebuild from a partial copy.
+Such a site may have a record whose delete was purged, or one that names a removed site, and its log refers to nothing that it lacks, so the rebuild could not report what is missing.
 
 ## The takeover
 
