@@ -40,4 +40,4 @@ in none. After steps of both nodes' wall clocks by +1 h, -1 h, +5 s and +2 h, al
 ## When every clock stops
 
 The client has one more witness. If two readings of a server's clock are further apart than its own clock allows, a write with an unresolved
-attempt is only sent as expired. A leader has no such witness without a round trip for each read, so that remains an assumption.
+attempt is only sent as expired. A leader has no such witness without a round trip for each read, so that remained an assumption. [Bug 20](bugs/020-lease-outlasts-uncounted-pause.md) added that round trip.

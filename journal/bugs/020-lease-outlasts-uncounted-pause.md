@@ -1,12 +1,38 @@
 # 20. After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads
 
-State: open
+State: partly fixed
 
-Known from [the deadline clock's entry](../deadline-clock.md), and shown on real processes by a model tester.
+Known from [the deadline clock's entry](../deadline-clock.md), and shown on real processes by a model tester: 6 of 16 reads returned an overwritten password.
 
-**Cause.** `Lease` ends by the deadline clock, which learns of a suspension only from the wall clock. A hypervisor that stops both leaves the process no sign of the pause.
+**Cause.** `Lease` ended by the deadline clock, which learns of a suspension only from the wall clock. A hypervisor that stops both leaves the process no sign of the pause.
+No rule that reads a clock can work, because the resumed process is in the same state as one that was never paused.
 
-**No fix was attempted yet.** No rule that reads a clock can work, because the resumed process is in the same state as one that was never paused. The read must wait for a message
-that was requested after it arrived: a barrier, or an answer from each standby that it has not begun a takeover. That puts a round trip within the site on every `MONOTONIC` read.
+**Fix of the reads.** A `MONOTONIC` read waits for the commit of an entry that was appended after it arrived. All waiting reads and writes share that entry. A site that is cut off has its own queue, so it still answers.
+Without a majority of its queue it answers only `ANY` reads, as before.
 
-**Test.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts` is expected to fail.
+| Option | Verdict |
+| --- | --- |
+| An answer from each standby that it has not begun a failover | Not built. The paused leader's placement is old too, so a replica that it does not know may lead |
+| The barrier of `LATEST` reads | Built first. It also waits until earlier entries are applied, so a backlog of imports would delay every local read |
+| **The commit alone** | Chosen. What is not applied yet has been neither acknowledged nor read |
+
+**The same assumption in writes.** A replaced leader cannot order a write, but it could forward one that had waited in its socket. After a status from the master, the simulator showed it stating
+that deadline 9.6 s late, so the write could overwrite a later one. A master now refuses a request whose sender's epoch is below the one that it knows for that site.
+A repeated write is still recognized: a paused master's write IDs last longer, not shorter.
+
+**What remains.** A leader that nobody replaces during such a pause, because it is the only replica or its whole site is paused, can order or forward a write whose client has timed out.
+The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted, and has no test.
+
+**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: COSTFIGURE A load of reads alone now appends entries, as `LATEST` reads do, and
+waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
+
+**Tests.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts` and `masterRefusesAWriteThatAReplacedLeaderForwards`.
+
+**Scripted scenarios that passed by chance.** The barriers changed the order of the simulator's random numbers, and four scenarios failed. On the unchanged code they also failed with other seeds.
+
+| Scenario | Failures before the change | Cause | Change |
+| --- | --- | --- | --- |
+| `SlowCatchUpScenarioTest`, live imports | 9 of 50 seeds | The system | [Bug 180](180-import-limit-overshoots.md) |
+| `SlowRequestScenarioTest` | Up to 6 of 12 | The simulated client repeats attempts at random, and each is a slow request | It sends one attempt |
+| `ConfirmationScenarioTest`, two sites | 4 and 7 of 12 | A status from before a site's crash reached a process that started after it | The test lets those messages arrive first |
+| `SlowLinkScenarioTest`, copy on a fast link | 4 of 12 | The limit of 2 s was about the mean, which the sources' random disk latencies set | Half of the copy within 1.2 s, and all in under 2.4 s. Without slow start, those take 1.54 s and over 2.4 s |

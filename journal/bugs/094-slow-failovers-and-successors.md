@@ -17,3 +17,6 @@ The simulator and fault checks found these cases. One now has a test. No fix was
 A leader hands over because its disk is slow. That disk recovers, and the successor's becomes equally slow. After 60 s the successor still leads and reports "its disk reads too slowly", while its standby is healthy.
 
 By H2, the second slow leader in a row takes the load for the cause. A fix must tell this case from an overload that follows the leader, where `HealthScenarioTest.overloadThatFollowsTheLeaderMovesItOnce` allows only one handover.
+
+No policy can pass both tests. In each, the successor's disk is slow by the same fault, and the predecessor's is healthy and passes its probe. They differ only in what a second handover would find, and one test requires
+that handover within 60 s while the other forbids it for 120 s. Both models are real: a disk with burst credits passes a probe and is slow under a leader. The leader goes on serving meanwhile, and nothing is lost.

@@ -15,6 +15,9 @@ The journal and the manual list these cases. Two now have a test. No fix was att
 
 A site forwards 4,000 writes in 0.7 s to a master that takes 200 a second. 1,806 succeeded, 1,412 were refused, and 782 had an unknown outcome. Of a burst of 2,500 none was refused, so the limiter (O7) starts too late. The test has a smaller burst at a slower master.
 
+That burst ends within 0.4 s, before any probe can have measured the master's rate, and the same burst must be admitted whole at a fast master (`OverloadScenarioTest`). An earlier refusal therefore cannot work.
+The sender would have to hold requests back behind a window from the start, which limits every healthy link too. That was not built. An unknown outcome is never a wrong answer.
+
 ## The lost insert
 
 Only a stopped replica has an insert when its master site is rebuilt. After its restart the key reads as absent, which is right, but the record is still on its disk 20 simulated minutes later.

@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1).
  *     Only the simulator sets it to false, to write logs as earlier releases did
  * @param suspicionTimeout the silence after which a standby fences its leader
- * @param leaseDuration how long a leader answers {@code MONOTONIC} reads after an append (R2). A
+ * @param leaseDuration how long this leader's successor waits after it has fenced the log (F3). A
  *     leader logs it, so the nodes of a site may have different values
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.message.Message.Forward;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R2, T1 and T2 with a monotonic clock that stops, and a wall clock that is stepped. */
 class ClockScenarioTest extends ScriptedScenario {
@@ -38,9 +38,6 @@ class ClockScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 20: a lease cannot end while both clocks stand still",
-      withExceptions = Violation.class)
   void leaderLosesItsLeaseInASuspensionThatNoClockCounts() {
     checkReadAtResumedLeader(SimulatedProcess::resumeWithStoppedWallClock);
   }
@@ -65,6 +62,35 @@ class ClockScenarioTest extends ScriptedScenario {
 
     waitUntil(() -> !replies.isEmpty());
     assertThat(replies.getFirst().status()).isNotEqualTo(Status.OK);
+  }
+
+  /** After a suspension that no clock counts, such a leader states an expired deadline as open. */
+  @Test
+  void masterRefusesAWriteThatAReplacedLeaderForwards() {
+    Node replaced = cluster.selectLeader(1);
+    long replacedEpoch = replaced.getStatus().epoch();
+    replaced.getProcess().suspend();
+    environment.loop.runFor(2 * SECOND);
+    long version = awaitVersion(update(0, KEY, "later"));
+    Node master = cluster.selectLeader(0);
+    long deadlineNanos = master.getProcess().getDeadlineClock().getNanos() + TIMEOUT;
+    Forward forward =
+        new Forward(
+            /* site= */ 1,
+            replacedEpoch,
+            master.getStatus().epoch(),
+            /* routeVersion= */ 1,
+            /* localVersion= */ 1,
+            /* needsCopy= */ false,
+            /* clientSite= */ 1,
+            /* clientVersion= */ 1,
+            /* redirected= */ false,
+            createUpdate().request.withAttempt(0, deadlineNanos));
+
+    master.run(replica -> replica.handleMessage(replaced.id, forward, _ -> {}));
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(version);
   }
 
   @Test

@@ -108,7 +108,7 @@ class ConfirmationScenarioTest {
     void operatorConfirmsASiteWhoseOnlyPeerIsDrainedAndOff() {
       var _ = cluster.operator.drain(1);
       waitUntil(() -> cluster.operator.isDrained(1));
-      cluster.getNodes(1).forEach(Node::crash);
+      stopSiteOne();
       restartNodes(cluster.getNodes(0));
       assertSiteZeroUnconfirmed();
 
@@ -118,7 +118,7 @@ class ConfirmationScenarioTest {
 
     @Test
     void unconfirmedSiteRebuildsItsDestroyedPeerAndThenServes() {
-      cluster.getNodes(1).forEach(Node::crash);
+      stopSiteOne();
       cluster.replaceLog(1);
       restartWithEmptyDisks(cluster.getNodes(1));
       restartNodes(cluster.getNodes(0));
@@ -127,6 +127,12 @@ class ConfirmationScenarioTest {
       cluster.operator.rebuild(1);
       liveness.checkSitesServing();
       liveness.checkKeysWritable();
+    }
+
+    /** A status that is still in transit would confirm a process that starts now. */
+    private void stopSiteOne() {
+      cluster.getNodes(1).forEach(Node::crash);
+      environment.loop.runFor(SECOND);
     }
   }
 }

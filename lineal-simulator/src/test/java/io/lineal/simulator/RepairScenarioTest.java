@@ -2,15 +2,18 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Records are damaged on the disks of stopped nodes. Every answer is checked as usual. */
@@ -78,6 +81,28 @@ class RepairScenarioTest extends ScriptedScenario {
 
     heal.run();
     assertThat(awaitVersion(read)).isEqualTo(1);
+  }
+
+  @Test
+  void damageBeyondTheConcurrentRepairsIsRepairedWithoutAnotherRead() {
+    List<Key> keys = IntStream.range(0, 1100).mapToObj(index -> Key.of("user" + index)).toList();
+    keys.forEach(key -> submitUpdate(0, key, _ -> {}));
+    environment.loop.runFor(300 * SECOND);
+    Node standby = cluster.getNodes(0).getLast();
+    standby.crash();
+    keys.forEach(standby.getDisk()::damageRecord);
+    standby.start();
+    Runnable heal = cluster.network.cutLinks((_, to) -> to == standby, false);
+
+    // The store reports each record once, as it does when it cleans their segment.
+    standby.run(_ -> keys.forEach(key -> standby.getStore().load(key, () -> {})));
+    environment.loop.runFor(SECOND);
+    heal.run();
+    environment.loop.runFor(30 * SECOND);
+
+    assertThat(keys)
+        .noneMatch(
+            key -> RecordFormat.isDamaged(requireNonNull(standby.getDisk().getValue(key)), 0));
   }
 
   /** F11: all replicas of the site have restarted during its cut. */

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** O4: site 2 returns from a cut, over a link whose one queue also carries its requests. */
 class SlowLinkScenarioTest {
@@ -42,14 +41,28 @@ class SlowLinkScenarioTest {
     assertThat(durationNanos).isLessThan(BACKLOG_BYTES * SECOND / (bytesPerSecond * 2 / 3));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fastLinkDeliversTheBacklogWithinAFewRoundTrips(boolean copies) {
-    CatchUp catchUp = new CatchUp(20_000, copies);
+  @Test
+  void fastLinkDeliversTheBacklogWithinAFewRoundTrips() {
+    CatchUp catchUp = new CatchUp(20_000, /* copies= */ false);
     catchUp.cluster.network.limitBandwidth(2, 1000 * MEGABIT_BYTES);
 
     // Without slow start, this takes 2.4 s or more.
     assertThat(catchUp.runUntilCurrent()).isLessThanOrEqualTo(2 * SECOND);
+  }
+
+  /** Once the window is open, the random latencies of the sources' disks set the rate. */
+  @Test
+  void fastLinkDeliversACopyWithinAFewRoundTrips() {
+    CatchUp catchUp = new CatchUp(20_000, /* copies= */ true);
+    catchUp.cluster.network.limitBandwidth(2, 1000 * MEGABIT_BYTES);
+    Node leader = catchUp.cluster.selectLeader(2);
+    List<Long> copiedBytes = new ArrayList<>();
+    catchUp.environment.loop.schedule(
+        1200 * MILLISECOND, () -> copiedBytes.add(leader.getStatus().counters().copiedBytes()));
+
+    // Without slow start, half of the copy takes 1.5 s, and all of it 2.4 s or more.
+    assertThat(catchUp.runUntilCurrent()).isLessThan(2400 * MILLISECOND);
+    assertThat(copiedBytes.getFirst()).isGreaterThan(BACKLOG_BYTES / 2);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.spi.SlowRequest;
@@ -30,12 +31,13 @@ class SlowRequestScenarioTest extends ScriptedScenario {
   @BeforeEach
   void insertRecord() {
     insertKeyThrough(1);
+    environment.loop.runFor(SECOND); // The client's overlapping attempts of the last move end.
     cluster.nodes.forEach(node -> node.setSlowRequestListener(slowRequests::add));
   }
 
   @Test
   void localRequestsAreNotSlow() {
-    awaitVersion(update(0, KEY, "name"));
+    writeOnce(0, /* siteCount= */ 1);
     awaitVersion(readAny(0, KEY));
 
     assertThat(slowRequests).isEmpty();
@@ -45,7 +47,7 @@ class SlowRequestScenarioTest extends ScriptedScenario {
   void forwardedWriteNamesTheMasterSite() {
     cluster.network.addLatency(2, 0, DELAY);
 
-    awaitVersion(update(2, KEY, "name"));
+    writeOnce(2, /* siteCount= */ 1);
 
     SlowRequest slow = assertOneSlowRequest(WaitCause.FORWARD);
     assertThat(slow.forwardSite()).isZero();
@@ -55,11 +57,8 @@ class SlowRequestScenarioTest extends ScriptedScenario {
   @Test
   void writeForThreeSitesWaitsForReplication() {
     cluster.network.addLatency(0, 2, DELAY);
-    byte[] fields = encodeField("name");
 
-    awaitVersion(
-        client.write(
-            0, createWrite(KEY, Operation.UPDATE, fields, 3, WriteRequest.AUTOMATIC_MASTER)));
+    writeOnce(0, /* siteCount= */ 3);
 
     assertThat(assertOneSlowRequest(WaitCause.REPLICATION).forwardSite())
         .isEqualTo(SlowRequest.NO_SITE);
@@ -103,6 +102,17 @@ class SlowRequestScenarioTest extends ScriptedScenario {
     waitUntil(() -> !statuses.isEmpty());
 
     assertOneSlowRequest(WaitCause.DISK_READ);
+  }
+
+  /** Sends one attempt. {@link Client} repeats attempts at random, and each would be slow. */
+  private void writeOnce(int site, int siteCount) {
+    Write write =
+        createWrite(
+            KEY, Operation.UPDATE, encodeField("name"), siteCount, WriteRequest.AUTOMATIC_MASTER);
+    List<Reply> replies = new ArrayList<>();
+    cluster.replyChecker.submitWrite(cluster.selectLeader(site), write, replies::add);
+    waitUntil(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().status()).isEqualTo(Status.OK);
   }
 
   private SlowRequest assertOneSlowRequest(WaitCause expectedCause) {

@@ -7,19 +7,25 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.catchup.CopySource;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +48,7 @@ final class StoredPartitionTest {
   private final Random random = new Random(1);
   private final SimulatedDirectory directory = new SimulatedDirectory();
   private final List<Change> log = new ArrayList<>();
+  private final List<byte[]> sentMessages = new ArrayList<>();
   private final SimulatedMachine machine =
       new SimulatedMachine(directory, pool, CACHE_BYTES, random);
   private final Partition partition = openPartition();
@@ -152,6 +159,37 @@ final class StoredPartitionTest {
     assertThat(isRemembered(0)).isTrue();
   }
 
+  @Test
+  void pageInFileOrderWithHotKeysFitsInOneMessage() {
+    for (int index = 0; index < 4; index++) {
+      Key key = TestRecords.createKey(index);
+      applyChange(createMutation(key, 1, encodeFields("", "")), 0);
+      for (int writeId = 10; writeId < Change.MAX_RECENT_WRITE_COUNT; writeId++) {
+        partition.state().getRecentWrites().add(key, new RecentWrite(writeId, 1, 0, 10_000));
+      }
+    }
+    machine.blocking.flush();
+    SequenceVector empty = new SequenceVector();
+    CopyRequest request =
+        new CopyRequest(
+            0,
+            0,
+            empty,
+            empty,
+            /* minPosition= */ 1,
+            0,
+            FilePosition.START,
+            ScanPosition.atSlot(0),
+            Slots.COUNT,
+            /* pageBytes= */ 512 << 10,
+            false);
+
+    new CopySource(partition).handleRequest(/* node= */ 1, request, _ -> {});
+
+    machine.runUntil(() -> !sentMessages.isEmpty());
+    assertThat(sentMessages.getFirst().length).isBetween(1 << 20, Transport.MAX_MESSAGE_BYTES);
+  }
+
   private boolean isRemembered(int index) {
     return partition.state().getRecentWrites().find(TestRecords.createKey(index), index + 1)
         != null;
@@ -246,7 +284,7 @@ final class StoredPartitionTest {
             unused,
             0,
             new MemoryLimits(0),
-            0,
+            /* copyBytesPerSecond= */ 1 << 30,
             1 << 30,
             2L << 30,
             unused,
@@ -259,10 +297,10 @@ final class StoredPartitionTest {
         machine.store);
   }
 
-  private static final class NoPeers implements Transport {
+  private final class NoPeers implements Transport {
     @Override
     public void send(int node, Lane lane, byte[] message) {
-      throw new AssertionError("there is no node " + node);
+      sentMessages.add(message);
     }
 
     @Override

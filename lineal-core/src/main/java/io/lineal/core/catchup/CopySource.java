@@ -30,6 +30,7 @@ public final class CopySource {
   private static final int MAX_REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
   private static final int MAX_LOCAL_SCAN_BYTES = 128 << 10;
   private static final int MIN_SCANS_PER_PAGE = 3;
+  private static final int MAX_FILE_PAGE_BYTES = Transport.MAX_MESSAGE_BYTES / 2;
   // X6: the rate of a copy in file order, relative to that of one to another site.
   private static final int FILE_RATE_FACTOR = 3;
 
@@ -191,6 +192,12 @@ public final class CopySource {
     private void addFileRecords(FilePage page) {
       List<Change> encoded =
           page.entries().stream().map(this::encodeEntry).filter(Objects::nonNull).toList();
+      if (encoded.stream().mapToLong(Change::getLength).sum() > MAX_FILE_PAGE_BYTES) {
+        // The write IDs of several hot keys. Only a page in key order can end between two records.
+        filePosition = FilePosition.finishAt(filePosition.address());
+        waitingScans.addFirst(() -> startScan(request.from()));
+        return;
+      }
       boolean isComplete = encoded.size() == page.entries().size();
       if (isComplete) {
         copies.ensureCapacity(pageBytes);

@@ -41,6 +41,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
   private List<Runnable> callbacks = new ArrayList<>();
+  private List<Runnable> commitCallbacks = new ArrayList<>();
   private Membership membership;
   private int itemCount;
   private int importBytes;
@@ -81,6 +82,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     private final int importBytes;
     private final int writeBytes;
     private final List<Runnable> callbacks;
+    private final List<Runnable> commitCallbacks;
     private long sentNanos;
     private long committedNanos;
 
@@ -90,13 +92,15 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
         byte[] loggedEntry,
         int importBytes,
         int writeBytes,
-        List<Runnable> callbacks) {
+        List<Runnable> callbacks,
+        List<Runnable> commitCallbacks) {
       this.position = position;
       this.entry = entry;
       this.loggedEntry = loggedEntry;
       this.importBytes = importBytes;
       this.writeBytes = writeBytes;
       this.callbacks = callbacks;
+      this.commitCallbacks = commitCallbacks;
     }
   }
 
@@ -264,12 +268,29 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void addReadBarrier(Runnable onConfirmed) {
-    // One barrier follows the last change, so that the entry which a confirmation repeats is small.
-    if (logFull && partition.state().getPosition() > lastChangePosition) {
+    if (confirmsWithoutEntry()) {
       confirmer.addWaiter(onConfirmed);
     } else {
       addBarrier(onConfirmed);
     }
+  }
+
+  @Override
+  public void confirmLeadership(Runnable onConfirmed) {
+    if (confirmsWithoutEntry()) {
+      confirmer.addWaiter(onConfirmed);
+    } else {
+      commitCallbacks.add(onConfirmed);
+      countItem(/* isAwaited= */ true);
+      policy.recordRequest();
+    }
+  }
+
+  /**
+   * One barrier follows the last change, so that the entry which a confirmation repeats is small.
+   */
+  private boolean confirmsWithoutEntry() {
+    return logFull && partition.state().getPosition() > lastChangePosition;
   }
 
   @Override
@@ -377,10 +398,18 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
                 membership,
                 loggedChanges);
     sealed.add(
-        new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, writeBytes, callbacks));
+        new Batch(
+            nextPosition++,
+            entry,
+            loggedEntry.bytes(),
+            importBytes,
+            writeBytes,
+            callbacks,
+            commitCallbacks));
     entryOverheadBytes = QUEUE_HEADER_BYTES + entry.changesOffset();
     policy.recordSeal(itemCount);
     callbacks = new ArrayList<>();
+    commitCallbacks = new ArrayList<>();
     allChanges.clear();
     loggedChanges.clear();
     itemCount = 0;
@@ -413,6 +442,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
       uncommittedBytes -= batch.loggedEntry.length;
       lease.extend(batch.sentNanos);
       batch.committedNanos = runtime.getNanos();
+      batch.commitCallbacks.forEach(Runnable::run);
       partition.applier().submitEntry(batch.entry, this::handleApplied);
     }
     flushEntry();

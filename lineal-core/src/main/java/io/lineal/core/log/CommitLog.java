@@ -47,6 +47,12 @@ public interface CommitLog {
    */
   void addReadBarrier(Runnable onConfirmed);
 
+  /**
+   * R2: like {@link #addReadBarrier}, but does not wait until the earlier changes are applied. None
+   * of those has been acknowledged or read, and a backlog of imports would delay every read.
+   */
+  void confirmLeadership(Runnable onConfirmed);
+
   /** Tells whether the log's entries, with their headers, have reached its size limit. */
   void setLogFull(boolean isFull);
 

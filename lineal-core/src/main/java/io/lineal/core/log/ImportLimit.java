@@ -35,11 +35,15 @@ final class ImportLimit {
   }
 
   /**
-   * Doubles or halves the limit for each time that it has been applied in full.
+   * Doubles or halves the limit for each time that it has been applied in full. It stays while the
+   * wait is above half of its maximum.
    *
    * @param waitNanos the time from the entry's commit until it was applied
    */
   void recordEntry(int importBytes, long waitNanos) {
+    if (waitNanos > maxWaitNanos / 2 && waitNanos <= maxWaitNanos) {
+      return;
+    }
     int changeBytes = waitNanos > maxWaitNanos ? -importBytes / 2 : importBytes;
     limitBytes = Math.clamp((long) limitBytes + changeBytes, minBytes, maxBytes);
   }

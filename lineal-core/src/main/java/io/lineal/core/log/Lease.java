@@ -1,14 +1,10 @@
 package io.lineal.core.log;
 
 import io.lineal.core.partition.ReplicaRuntime;
-import io.lineal.protocol.DeadlineClock;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/**
- * Tells when a leader may order writes (F3), and for how long it may answer {@code MONOTONIC} reads
- * without another commit (R2).
- */
+/** Tells when a leader may order writes (F3), and when it may forward requests (K2). */
 public final class Lease {
   // Clocks run within 1% of each other.
   private static final double DRIFT_FACTOR = 1.02;
@@ -19,15 +15,13 @@ public final class Lease {
   private final ReplicaRuntime runtime;
   private final long durationNanos;
   private final Supplier<LeaderPhase> phase;
-  private long expiryNanos;
   private long lastAppendNanos;
 
   public Lease(ReplicaRuntime runtime, Supplier<LeaderPhase> phase) {
     this.runtime = runtime;
     this.phase = phase;
     this.durationNanos = runtime.settings().leaseDuration().toNanos();
-    this.expiryNanos = runtime.getDeadlineClockNanos();
-    this.lastAppendNanos = expiryNanos;
+    this.lastAppendNanos = runtime.getDeadlineClockNanos();
   }
 
   /** Returns how long after fencing a new leader waits for a lease of {@code leaseNanos} to end. */
@@ -48,26 +42,16 @@ public final class Lease {
     return phase.get();
   }
 
-  /** Returns the time for which no other leader can acknowledge anything; at most 0 if expired. */
-  public long getRemainingNanos() {
-    return isActive() ? expiryNanos - runtime.scheduler().getInputNanos() : 0;
-  }
-
   /** K2: returns false if another leader could have logged a whole takeover without this one. */
   public boolean hasRecentCommit() {
     return runtime.scheduler().getInputNanos() - lastAppendNanos < MAX_COMMIT_AGE_NANOS;
   }
 
-  public boolean needsRenewal(long remainingNanos) {
-    return remainingNanos < durationNanos / 2;
-  }
-
-  /** {@code appendSentNanos} is on the deadline clock, so that a pause ends the lease. */
+  /** {@code appendSentNanos} is on the deadline clock, so that its age includes a pause. */
   void extend(long appendSentNanos) {
     if (appendSentNanos - lastAppendNanos < 0) {
       return; // A confirmation has overtaken this append, or the reverse.
     }
     lastAppendNanos = appendSentNanos;
-    expiryNanos = appendSentNanos + durationNanos - DeadlineClock.RESOLUTION_NANOS;
   }
 }

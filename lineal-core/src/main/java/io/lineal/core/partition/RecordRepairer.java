@@ -10,6 +10,8 @@ import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,8 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecordRepairer {
   private static final long ATTEMPT_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** The store reports the others again, when they are read or their segment is cleaned. */
+  /** A scan of the partition finds the others again. */
   private static final int MAX_UNAWAITED_REPAIR_COUNT = 1024;
+
+  private static final int SCAN_PAGE_BYTES = 64 << 10;
 
   private static final int MAX_HELD_BYTES = 16 << 20;
 
@@ -42,6 +46,8 @@ public final class RecordRepairer {
   private final Map<Key, Repair> repairs = new LinkedHashMap<>();
   private final byte[] header = new byte[HEADER_BYTES];
   private boolean damageSeen;
+  private boolean hasDroppedDamage;
+  private boolean scanning;
   private int heldBytes;
 
   private static final class Repair {
@@ -96,6 +102,40 @@ public final class RecordRepairer {
     damageSeen = true;
     if (repairs.size() < MAX_UNAWAITED_REPAIR_COUNT) {
       startRepair(key);
+    } else if (!repairs.containsKey(key)) {
+      hasDroppedDamage = true;
+      startScanIfNeeded();
+    }
+  }
+
+  private void startScanIfNeeded() {
+    if (hasDroppedDamage && !scanning) {
+      hasDroppedDamage = false;
+      scanning = true;
+      scheduleScan(ScanPosition.atSlot(runtime.getSlots().firstSlot()));
+    }
+  }
+
+  private void scheduleScan(ScanPosition from) {
+    if (repairs.size() < MAX_UNAWAITED_REPAIR_COUNT / 2) {
+      runtime
+          .scheduler()
+          .executeInBackground(
+              () -> store.scan(from, SCAN_PAGE_BYTES, (_, _) -> true, this::handleScanPage));
+    } else {
+      runtime.scheduler().schedule(ATTEMPT_NANOS, () -> scheduleScan(from));
+    }
+  }
+
+  private void handleScanPage(ScanPage page) {
+    page.entries().stream()
+        .filter(entry -> RecordFormat.isDamaged(entry.record(), 0))
+        .forEach(entry -> startRepair(entry.key()));
+    if (page.next() != null) {
+      scheduleScan(page.next());
+    } else {
+      scanning = false;
+      startScanIfNeeded();
     }
   }
 

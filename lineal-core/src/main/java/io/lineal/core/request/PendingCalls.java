@@ -146,11 +146,18 @@ final class PendingCalls {
    */
   void awaitBarrier(Call call) {
     suspend(call, WaitCause.QUEUE_COMMIT);
-    commitLog.addReadBarrier(
-        () -> {
-          call.confirmByBarrier();
-          resume(call);
-        });
+    commitLog.addReadBarrier(() -> resumeConfirmed(call));
+  }
+
+  /** R2: routes a {@code MONOTONIC} read again once the epoch is confirmed. */
+  void awaitConfirmation(Call call) {
+    suspend(call, WaitCause.QUEUE_COMMIT);
+    commitLog.confirmLeadership(() -> resumeConfirmed(call));
+  }
+
+  private void resumeConfirmed(Call call) {
+    call.confirmByBarrier();
+    resume(call);
   }
 
   void awaitLoad(Call call) {

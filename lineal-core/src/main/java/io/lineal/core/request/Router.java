@@ -42,7 +42,6 @@ public final class Router {
   private final ReplicaRuntime runtime;
   private final Records records;
 
-  private final CommitLog commitLog;
   private final Lease lease;
   private final Replication replication;
   private final CopySource copySource;
@@ -52,7 +51,6 @@ public final class Router {
   private final Sequencer sequencer;
   private final Forwarder forwarder;
   private long nextWriteId;
-  private boolean renewingLease;
 
   public Router(
       ReplicaView replica,
@@ -65,7 +63,6 @@ public final class Router {
     this.runtime = replica.runtime();
     this.records = replica.records();
 
-    this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
     this.copySource = copySource;
@@ -78,11 +75,9 @@ public final class Router {
   }
 
   public void handleRequest(Request request, Responder responder) {
-    if (request instanceof ReadRequest read && read.level() != ReadLevel.LATEST) {
+    if (request instanceof ReadRequest read && read.level() == ReadLevel.ANY) {
       long handle = replica.findRecord(read.key());
-      if (handle != RecordReader.NOT_CACHED
-          && hasReadableVersion(read, handle)
-          && isLevelMet(read)) {
+      if (handle != RecordReader.NOT_CACHED && hasReadableVersion(read, handle)) {
         records.respondHidingExpired(handle, read.requestId(), responder);
         return;
       }
@@ -111,10 +106,13 @@ public final class Router {
 
   public void handleForward(int node, Forward forward) {
     Responder responder = new ForwardResponder(replica, replication, copySource, node, forward);
-    if (forward.receiverEpoch() != replication.getEpoch() || !replica.state().isServing()) {
+    if (forward.receiverEpoch() != replication.getEpoch()
+        || !replica.state().isServing()
+        || forward.senderEpoch() < replication.getSite(forward.site()).getEpoch()) {
       // The deadline is stated on the clock of the leader that the sender knew, so no other leader
       // may use it (T2). A site that does not serve may have a new log, which reuses that leader's
-      // epoch (F8).
+      // epoch (F8). A replaced sender may have been paused with all its clocks, beyond the
+      // deadline.
       responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       return;
     }
@@ -308,18 +306,18 @@ public final class Router {
   }
 
   /**
-   * Serves an {@code ANY} or {@code MONOTONIC} read (R1, R2), after a barrier if the lease has
-   * expired. An incomplete leader leaves a read of another site's record waiting for the missing
-   * imports (B5).
+   * Serves an {@code ANY} read (R1), or a {@code MONOTONIC} one after a barrier (R2). No lease can
+   * replace that barrier, because a hypervisor can stop every clock of this process. An incomplete
+   * leader leaves a read of another site's record waiting for the missing imports (B5).
    */
   private void serveLocally(Call call, ReadRequest read, long handle) {
     if (!hasReadableVersion(read, handle)) {
       return;
     }
-    if (isLevelMet(read)) {
+    if (read.level() == ReadLevel.ANY || call.getProgress() == Confirmation.BY_BARRIER) {
       replier.replyWithRecord(call, handle);
     } else if (lease.isActive()) {
-      calls.awaitBarrier(call);
+      calls.awaitConfirmation(call);
     }
   }
 
@@ -382,19 +380,6 @@ public final class Router {
     return replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion()
         && (replica.state().isServingAllKeys()
             || replica.state().isMaster(read.key(), records.peekHeader(handle)));
-  }
-
-  /** Renews the lease before it expires, so that steady reads never wait for a commit. */
-  private boolean isLevelMet(ReadRequest read) {
-    if (read.level() == ReadLevel.ANY) {
-      return true;
-    }
-    long remainingNanos = lease.getRemainingNanos();
-    if (lease.needsRenewal(remainingNanos) && lease.isActive() && !renewingLease) {
-      renewingLease = true;
-      commitLog.addReadBarrier(() -> renewingLease = false);
-    }
-    return remainingNanos > 0;
   }
 
   private void routeWrite(Call call, WriteRequest write, long handle) {

@@ -94,7 +94,8 @@ public final class Recovery implements Role {
       writer.read(
           nextPosition,
           writer.getRecoveredPosition(),
-          READ_BYTES,
+          // O1: all replicas of a node can recover at once, and none takes a copy meanwhile.
+          (int) Math.min(READ_BYTES, runtime.settings().memoryLimits().getCopyBytes()),
           this::submitEntries,
           this::handleReadFailure);
     }
