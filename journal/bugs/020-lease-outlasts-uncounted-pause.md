@@ -18,6 +18,7 @@ Without a majority of its queue it answers only `ANY` reads, as before.
 
 **The same assumption in writes.** A replaced leader cannot order a write, but it could forward one that had waited in its socket. After a status from the master, the simulator showed it stating
 that deadline 9.6 s late, so the write could overwrite a later one. A master now refuses a request whose sender's epoch is below the one that it knows for that site.
+A first version compared the log's epoch with that of the statuses, which includes the incarnation, and so refused every request of a rebuilt site. `TakeoverScenarioTest` caught that.
 A repeated write is still recognized: a paused master's write IDs last longer, not shorter.
 
 **What remains.** A leader that nobody replaces during such a pause, because it is the only replica or its whole site is paused, can order or forward a write whose client has timed out.

@@ -182,6 +182,9 @@ public final class PartitionReplica implements Replica {
     exchangeMembership(message, returnPath);
     health.getSiteContacts().handleMessage(node, message);
     role.handleMessage(node, message);
+    if (message instanceof Message.DigestRequest request) {
+      partition.runAfterSubmitted(() -> partition.repairer().handleDigestRequest(node, request));
+    }
   }
 
   @Override

@@ -45,10 +45,12 @@ public record RecordDigest(long version, int origin, long sequence, long hash, b
 
   /** Returns true if both are digests of one record, whichever release sent them. */
   public boolean matches(RecordDigest other) {
-    return version == other.version
-        && origin == other.origin
-        && sequence == other.sequence
-        && hash == other.hash;
+    return isSameMutation(other) && hash == other.hash;
+  }
+
+  /** Returns true if one mutation produced both records, so that their hashes must be equal. */
+  public boolean isSameMutation(RecordDigest other) {
+    return version == other.version && origin == other.origin && sequence == other.sequence;
   }
 
   public byte[] encode() {

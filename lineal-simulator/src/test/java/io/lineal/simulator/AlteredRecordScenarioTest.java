@@ -8,13 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Bad memory alters the record at its master's leader, and no checksum of a file notices. */
+/** C9: bad memory alters the record at its master site, and no checksum of a file notices. */
 class AlteredRecordScenarioTest extends ScriptedScenario {
   AlteredRecordScenarioTest() {
     super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
@@ -37,37 +39,100 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 103: a write that carries the whole record copies the leader's damage",
-      withExceptions = AssertionError.class)
   void wholeRecordWriteDoesNotSpreadAnAlteredField() {
-    alterRecord(
-        record -> new String(record, ISO_8859_1).replace("value", "valve").getBytes(ISO_8859_1));
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
 
-    var _ = update(0, KEY, "theme");
-    environment.loop.runFor(10 * SECOND);
+    awaitVersion(update(0, KEY, "theme"));
 
-    assertThat(new String(getRemoteRecord(), ISO_8859_1)).doesNotContain("valve");
+    assertFieldIntact();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 104: the leader deletes a record by its own altered expiry time",
-      withExceptions = AssertionError.class)
+  void moveDoesNotSpreadAnAlteredFieldWhileTheStandbyIsDown() {
+    Node standby = getStandby();
+    standby.crash();
+    environment.loop.runFor(SECOND);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+
+    awaitVersion(moveKey(KEY, 1));
+
+    standby.start();
+    assertFieldIntact();
+  }
+
+  @Test
+  void writeReplacesAnAlteredFieldOfTheStandby() {
+    alterRecord(getStandby(), AlteredRecordScenarioTest::alterField);
+
+    awaitVersion(update(0, KEY, "theme"));
+
+    assertFieldIntact();
+  }
+
+  @Test
+  void disputedRecordTakesOnlyAReplacementWhileNoThirdReplicaAnswers() {
+    cluster.network.cutLinks(
+        (from, to) -> (from.site == 0) != (to.site == 0), /* buffersMessages= */ false);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    List<Reply> replies = new ArrayList<>();
+
+    submitUpdate(0, KEY, replies::add);
+
+    waitUntil(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().status()).isEqualTo(Status.UNREACHABLE);
+    assertThat(replaceRecord()).isEqualTo(2);
+  }
+
+  @Test
   void alteredExpiryTimeDeletesNoRecord() {
-    alterRecord(
-        record ->
-            RecordFormat.withExpiry(
-                record, RecordFormat.getExpiryMillis(record, 0) - Duration.ofDays(1).toMillis()));
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterExpiryTime);
 
     environment.loop.runFor(60 * SECOND);
 
     assertThat(RecordFormat.isPresent(getRemoteRecord(), 0)).isTrue();
+    assertThat(cluster.selectLeader(0).getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
   }
 
-  private void alterRecord(UnaryOperator<byte[]> alteration) {
-    SimulatedDisk disk = cluster.selectLeader(0).getDisk();
+  @Test
+  void disputedExpiryTimeDeletesNothingAndAllowsAReplacement() {
+    cluster.network.cutLinks(
+        (from, to) -> (from.site == 0) != (to.site == 0), /* buffersMessages= */ false);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterExpiryTime);
+
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(getStandby().getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
+    assertThat(replaceRecord()).isEqualTo(2);
+  }
+
+  private long replaceRecord() {
+    return awaitVersion(
+        write(0, KEY, Operation.REPLACE, encodeField("password"), WriteRequest.AUTOMATIC_MASTER));
+  }
+
+  private void assertFieldIntact() {
+    liveness.checkConvergence();
+    assertThat(cluster.nodes)
+        .map(node -> new String(requireNonNull(node.getDisk().getValue(KEY)), ISO_8859_1))
+        .noneMatch(record -> record.contains("valve"));
+  }
+
+  private static byte[] alterField(byte[] record) {
+    return new String(record, ISO_8859_1).replace("value", "valve").getBytes(ISO_8859_1);
+  }
+
+  private static byte[] alterExpiryTime(byte[] record) {
+    return RecordFormat.withExpiry(
+        record, RecordFormat.getExpiryMillis(record, 0) - Duration.ofDays(1).toMillis());
+  }
+
+  private static void alterRecord(Node node, UnaryOperator<byte[]> alteration) {
+    SimulatedDisk disk = node.getDisk();
     disk.putValue(KEY, alteration.apply(requireNonNull(disk.getValue(KEY))));
+  }
+
+  private Node getStandby() {
+    return cluster.getNodes(0).stream().filter(node -> !node.isLeader()).findFirst().orElseThrow();
   }
 
   private byte[] getRemoteRecord() {

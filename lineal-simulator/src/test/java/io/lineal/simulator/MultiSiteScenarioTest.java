@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** T5: what a write for two sites reports when it is repeated, or takes no version. */
 class MultiSiteScenarioTest extends ScriptedScenario {
@@ -78,9 +77,6 @@ class MultiSiteScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 173: a remembered write has no master site",
-      withExceptions = AssertionError.class)
   void retryAfterAMoveReportsTheMasterOfItsOwnVersion() {
     Write write =
         createWrite(

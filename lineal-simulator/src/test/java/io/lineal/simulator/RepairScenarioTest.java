@@ -87,18 +87,21 @@ class RepairScenarioTest extends ScriptedScenario {
   void damageBeyondTheConcurrentRepairsIsRepairedWithoutAnotherRead() {
     List<Key> keys = IntStream.range(0, 1100).mapToObj(index -> Key.of("user" + index)).toList();
     keys.forEach(key -> submitUpdate(0, key, _ -> {}));
-    environment.loop.runFor(300 * SECOND);
+    environment.loop.runFor(2 * SECOND);
     Node standby = cluster.getNodes(0).getLast();
-    standby.crash();
-    keys.forEach(standby.getDisk()::damageRecord);
-    standby.start();
+    standby.stop(
+        () -> {
+          keys.forEach(standby.getDisk()::damageRecord);
+          standby.start();
+        });
+    environment.loop.runFor(5 * SECOND);
     Runnable heal = cluster.network.cutLinks((_, to) -> to == standby, false);
 
     // The store reports each record once, as it does when it cleans their segment.
     standby.run(_ -> keys.forEach(key -> standby.getStore().load(key, () -> {})));
     environment.loop.runFor(SECOND);
     heal.run();
-    environment.loop.runFor(30 * SECOND);
+    environment.loop.runFor(10 * SECOND);
 
     assertThat(keys)
         .noneMatch(

@@ -165,7 +165,7 @@ final class StoredPartitionTest {
       Key key = TestRecords.createKey(index);
       applyChange(createMutation(key, 1, encodeFields("", "")), 0);
       for (int writeId = 10; writeId < Change.MAX_RECENT_WRITE_COUNT; writeId++) {
-        partition.state().getRecentWrites().add(key, new RecentWrite(writeId, 1, 0, 10_000));
+        partition.state().getRecentWrites().add(key, new RecentWrite(writeId, 1, 0, 0, 10_000));
       }
     }
     machine.blocking.flush();

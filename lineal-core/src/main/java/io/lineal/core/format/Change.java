@@ -26,8 +26,9 @@ import java.util.function.Consumer;
  *        40  the key, the recent writes, then a {@link RecordFormat} record
  * </pre>
  *
- * <p>A recent write is its ID, its version, a u16 result and the u16 remaining milliseconds. If a
- * result does not fit, all are wide: they are i64, and the change's own follows the key.
+ * <p>A recent write is its ID, its version and master, a u16 result and the u16 remaining
+ * milliseconds. If a result does not fit, all are wide: they are i64, and the change's own follows
+ * the key.
  *
  * <p>The record's header has the mutation's origin, sequence, version and next master. A {@link
  * Kind#COPY_END} has three {@link SequenceVector}s after its kind, and nothing else.
@@ -134,7 +135,7 @@ public record Change(byte[] bytes, int offset) {
       output.putLong(metadata.result());
     }
     for (RecentWrite write : recentWrites) {
-      output.putLong(write.writeId()).putLong(write.version());
+      output.putLong(write.writeId()).putLong(write.encodeVersionAndMaster());
       if (wide) {
         output.putLong(write.result());
       } else {
@@ -232,7 +233,7 @@ public record Change(byte[] bytes, int offset) {
   public RecentWrite getRecentWrite(int index) {
     int start = getRecentWriteOffset(index);
     int resultOffset = start + 2 * Long.BYTES;
-    return new RecentWrite(
+    return RecentWrite.decode(
         Bytes.getLong(bytes, start),
         Bytes.getLong(bytes, start + Long.BYTES),
         hasWideResults()

@@ -8,6 +8,7 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -217,6 +218,7 @@ public sealed interface Message {
   /**
    * M3, M8: a request from the leader at {@code site}, which is the client's site or relays it.
    *
+   * @param senderEpoch as in the sender's {@link SiteStatus}
    * @param receiverEpoch the leader on whose clock the request's deadline is stated
    * @param routeVersion the version that names the receiver's site as the master
    * @param localVersion the version that the sender has
@@ -312,7 +314,16 @@ public sealed interface Message {
    */
   record PrefixRequest(KeyPrefix prefix, int homeSite, long recordVersion) implements Message {}
 
-  /** Asks any replica for its record of {@code key}, which the sender's disk has damaged. */
+  /**
+   * C9: the leader of {@code epoch} asks for the digest of a record. Its standby first applies the
+   * pushed entries up to {@code appliedPosition}.
+   */
+  record DigestRequest(long epoch, long appliedPosition, Key key) implements Message {}
+
+  /** The reply to a {@link DigestRequest}, from a replica that has an intact record. */
+  record DigestReply(Key key, RecordDigest digest) implements Message {}
+
+  /** Asks any replica for its record of {@code key}, which is damaged or disputed at the sender. */
   record RepairRequest(Key key) implements Message {}
 
   /** The reply to a {@link RepairRequest}, from a replica that has an intact record. */

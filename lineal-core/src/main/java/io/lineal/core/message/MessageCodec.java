@@ -36,6 +36,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -70,6 +71,8 @@ public final class MessageCodec {
   private static final int END_REPLY = 25;
   private static final int REPAIR_REQUEST = 30;
   private static final int REPAIR_REPLY = 31;
+  private static final int DIGEST_REQUEST = 32;
+  private static final int DIGEST_REPLY = 33;
   private static final int MEMBERSHIP_REQUEST = 40;
   private static final int MEMBERSHIP_REPLY = 41;
   private static final int PREFIX_REQUEST = 50;
@@ -165,6 +168,14 @@ public final class MessageCodec {
         request.prefix().write(output.putByte(PREFIX_REQUEST));
         output.putByte(request.homeSite()).putLong(request.recordVersion());
       }
+      case Message.DigestRequest request -> {
+        output.putByte(DIGEST_REQUEST).putLong(request.epoch()).putLong(request.appliedPosition());
+        output.putSized(request.key().getBytes());
+      }
+      case Message.DigestReply reply -> {
+        output.putByte(DIGEST_REPLY).putSized(reply.key().getBytes());
+        output.putSized(reply.digest().encode());
+      }
       case RepairRequest request ->
           output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
       case RepairReply reply ->
@@ -224,6 +235,11 @@ public final class MessageCodec {
       case COPY_REQUEST -> readCopyRequest(input);
       case COPY_PROGRESS -> readCopyProgress(input);
       case PREFIX_REQUEST -> new PrefixRequest(KeyPrefix.read(input), input.get(), input.getLong());
+      case DIGEST_REQUEST ->
+          new Message.DigestRequest(input.getLong(), input.getLong(), Key.wrap(readSized(input)));
+      case DIGEST_REPLY ->
+          new Message.DigestReply(
+              Key.wrap(readSized(input)), RecordDigest.decode(readSized(input)));
       case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
       case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());

@@ -119,6 +119,8 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         checkMembership(reply.membership());
       }
       case Message.PrefixRequest request -> checkHomeSite(request.homeSite());
+      case Message.DigestRequest request -> checkSlot(request.key().getSlot());
+      case Message.DigestReply reply -> checkSlot(reply.key().getSlot());
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
           checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);

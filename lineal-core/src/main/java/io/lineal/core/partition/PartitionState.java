@@ -405,6 +405,7 @@ public final class PartitionState {
           new RecentWrite(
               change.getWriteId(),
               change.getVersion(),
+              change.getNextMasterSite(),
               change.getResult(),
               RecentWrites.RETENTION_MILLIS));
     }

@@ -91,7 +91,7 @@ public final class RecentWrites {
     int offset = getOffset(next);
     entries[offset + KEY_HASH] = key.getHash();
     entries[offset + WRITE_ID] = write.writeId();
-    entries[offset + VERSION] = write.version();
+    entries[offset + VERSION] = write.encodeVersionAndMaster();
     entries[offset + RESULT] = write.result();
     entries[offset + EXPIRY_NANOS] =
         startNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
@@ -174,7 +174,7 @@ public final class RecentWrites {
       return null;
     }
     int remainingMillis = (int) Math.ceilDiv(remainingNanos, TimeUnit.MILLISECONDS.toNanos(1));
-    return new RecentWrite(
+    return RecentWrite.decode(
         getField(number, WRITE_ID),
         getField(number, VERSION),
         getField(number, RESULT),

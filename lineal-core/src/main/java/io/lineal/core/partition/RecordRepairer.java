@@ -4,11 +4,14 @@ import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Sweep;
+import io.lineal.core.message.Message.DigestReply;
+import io.lineal.core.message.Message.DigestRequest;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
@@ -17,7 +20,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a record that this replica's disk has damaged by the same version from any other
@@ -28,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * one is held until the placeholder reaches it, because this site may not have committed it yet.
  */
 public final class RecordRepairer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordRepairer.class);
+
   private static final long ATTEMPT_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A scan of the partition finds the others again. */
@@ -72,6 +80,16 @@ public final class RecordRepairer {
 
   public void handleRequest(int node, RepairRequest request) {
     Key key = request.key();
+    loadIntactRecord(key, record -> runtime.send(node, new RepairReply(key, record)));
+  }
+
+  public void handleDigestRequest(int node, DigestRequest request) {
+    Key key = request.key();
+    loadIntactRecord(
+        key, record -> runtime.send(node, new DigestReply(key, RecordDigest.of(record))));
+  }
+
+  private void loadIntactRecord(Key key, Consumer<byte[]> onRecord) {
     store.load(
         key,
         () -> {
@@ -79,9 +97,26 @@ public final class RecordRepairer {
           if (handle >= 0 && !isPlaceholder(handle) && !Sweep.isMarker(readHeader(handle))) {
             byte[] record = new byte[store.getLength(handle)];
             store.read(handle, 0, record, 0, record.length);
-            runtime.send(node, new RepairReply(key, record));
+            onRecord.accept(record);
           }
         });
+  }
+
+  public void requestFromAllPeers(Key key) {
+    listPeers().forEach(node -> runtime.send(node, new RepairRequest(key)));
+  }
+
+  /** C9: stores {@code record}, which two other replicas have for the cached record's mutation. */
+  public void replaceAlteredRecord(Key key, byte[] record) {
+    LOGGER.error(
+        "Partition {} has replaced version {} of a record in slot {}, which this node had altered,"
+            + " by the copy of two other replicas. Test this node's memory",
+        runtime.settings().partition(),
+        RecordFormat.getVersion(record, 0),
+        key.getSlot());
+    store.put(key, record, 0, record.length);
+    runtime.metrics().damagedRecords++;
+    runtime.metrics().repairedRecords++;
   }
 
   public void handleReply(RepairReply reply) {

@@ -76,9 +76,11 @@ public record ReplicaRuntime(
           case Message.StreamBatch _ -> Lane.STREAM;
           // A heartbeat or a handover that overtook pushes would make the standby fetch them again.
           case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
+          // It refers to the entries that were pushed before it.
+          case Message.DigestRequest _ -> Lane.STREAM;
           case Message.CopyPage _, Message.MutationPage _ -> Lane.COPY;
           case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
-          case Message.CallProbe _, Message.CallProbeReply _ -> Lane.CALL;
+          case Message.CallProbe _, Message.CallProbeReply _, Message.DigestReply _ -> Lane.CALL;
           default -> Lane.CONTROL;
         };
     transport.send(node, lane, bytes);

@@ -18,7 +18,8 @@ import java.util.Objects;
  * the end:
  *
  * <pre>
- * per write  i64 key hash, i64 write ID, i64 version, i64 result (u16 before version 4), u16 remaining ms
+ * per write  i64 key hash, i64 write ID, i64 version and master, i64 result (u16 before version 4),
+ *            u16 remaining ms
  * then       i64 hash seed, i32 write count
  * </pre>
  */
@@ -43,7 +44,7 @@ final class StoredWrites {
     }
 
     void add(long keyHash, RecentWrite write) {
-      output.putLong(keyHash).putLong(write.writeId()).putLong(write.version());
+      output.putLong(keyHash).putLong(write.writeId()).putLong(write.encodeVersionAndMaster());
       output.putLong(write.result()).putShort(write.remainingMillis());
       writeCount++;
     }
@@ -66,7 +67,7 @@ final class StoredWrites {
           .writesByKeyHash
           .computeIfAbsent(input.getLong(), _ -> new ArrayList<>())
           .add(
-              new RecentWrite(
+              RecentWrite.decode(
                   input.getLong(),
                   input.getLong(),
                   wide ? input.getLong() : input.getChar(),

@@ -36,6 +36,9 @@ final class Call extends IntrusiveList.Node<Call> {
   /** E1: true for the master's own delete of an expired record. */
   boolean deletesExpired;
 
+  /** C9: true once {@link RecordChecker} has admitted this write. */
+  boolean isRecordChecked;
+
   /** Only {@link PendingCalls} changes it. */
   CallState state = CallState.POLLING;
 

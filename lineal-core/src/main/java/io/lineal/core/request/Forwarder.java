@@ -194,7 +194,7 @@ final class Forwarder {
     master.send(
         new Forward(
             runtime.getSite(),
-            epoch,
+            replication.getEpoch(),
             attempt.epoch,
             routeVersion,
             localVersion,
@@ -206,7 +206,10 @@ final class Forwarder {
   }
 
   void handleReply(ForwardReply reply) {
-    Call call = reply.senderEpoch() == epoch ? calls.findForwarded(reply.requestId()) : null;
+    Call call =
+        reply.senderEpoch() == replication.getEpoch()
+            ? calls.findForwarded(reply.requestId())
+            : null;
     if (call == null) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.lineal.core.request;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
@@ -17,6 +19,7 @@ final class Overlay {
     private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
     private byte[] record = Bytes.EMPTY;
     private boolean lacksValues;
+    private boolean isChecked;
     private long heldBytes;
   }
 
@@ -33,6 +36,16 @@ final class Overlay {
   boolean lacksValues(Key key) {
     PendingKey pending = keys.get(key);
     return pending != null && pending.lacksValues;
+  }
+
+  /** C9: returns true if the key's last ordered version has no field that needs a check. */
+  boolean isChecked(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending != null && pending.isChecked;
+  }
+
+  void markChecked(Key key) {
+    requireNonNull(keys.get(key)).isChecked = true;
   }
 
   List<RecentWrite> getWrites(Key key) {

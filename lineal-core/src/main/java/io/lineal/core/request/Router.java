@@ -4,10 +4,14 @@ import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
+import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CallProbe;
 import io.lineal.core.message.Message.CallProbeReply;
+import io.lineal.core.message.Message.DigestReply;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.message.Message.RepairReply;
+import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -48,6 +52,7 @@ public final class Router {
   private final PendingCalls calls;
   private final RecordReplier replier;
   private final RecordExpirer expirer;
+  private final RecordChecker checker;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
   private long nextWriteId;
@@ -57,8 +62,10 @@ public final class Router {
       long epoch,
       CommitLog commitLog,
       Lease lease,
+      Standbys standbys,
       Replication replication,
-      CopySource copySource) {
+      CopySource copySource,
+      RecordRepairer repairer) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.records = replica.records();
@@ -69,7 +76,11 @@ public final class Router {
     this.calls = new PendingCalls(replica, commitLog, this::routeCall);
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
-    this.sequencer = new Sequencer(replica, commitLog, replication, calls, expirer);
+    Overlay overlay = new Overlay();
+    this.checker =
+        new RecordChecker(replica, epoch, repairer, lease, standbys, replication, calls, overlay);
+    this.sequencer =
+        new Sequencer(replica, commitLog, replication, calls, expirer, checker, overlay);
     this.nextWriteId = runtime.settings().startId() + (epoch << Integer.SIZE);
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
@@ -137,6 +148,14 @@ public final class Router {
     forwarder.handleProbeReply(reply);
   }
 
+  public void handleDigestReply(int node, DigestReply reply) {
+    checker.handleDigestReply(node, reply);
+  }
+
+  public void handleRepairReply(int node, RepairReply reply) {
+    checker.handleRepairReply(node, reply);
+  }
+
   public void handleRecordChange(Key key) {
     calls.notifyChange(key);
   }
@@ -167,6 +186,7 @@ public final class Router {
 
   public void tick() {
     calls.getTimer().readClock();
+    checker.tick();
     sequencer.tick();
     forwarder.tick();
     expirer.deleteExpiredRecords();

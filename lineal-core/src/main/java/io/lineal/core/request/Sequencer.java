@@ -49,7 +49,8 @@ final class Sequencer {
   private final RecordExpirer expirer;
   private final MovePolicy movePolicy;
   private final HotKeyLimiter hotKeyLimiter;
-  private final Overlay overlay = new Overlay();
+  private final RecordChecker checker;
+  private final Overlay overlay;
   private final CallQueue waitingWrites;
   private final Map<Key, CallQueue> hotKeyQueues = new LinkedHashMap<>();
   private final Set<Integer> awaitedNewMasters = new HashSet<>();
@@ -62,13 +63,17 @@ final class Sequencer {
       CommitLog commitLog,
       Replication replication,
       PendingCalls calls,
-      RecordExpirer expirer) {
+      RecordExpirer expirer,
+      RecordChecker checker,
+      Overlay overlay) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.replication = replication;
     this.calls = calls;
     this.expirer = expirer;
+    this.checker = checker;
+    this.overlay = overlay;
     this.movePolicy = new MovePolicy(runtime, replication);
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(runtime);
@@ -142,6 +147,9 @@ final class Sequencer {
       }
       return;
     }
+    if (checker.tryJoinCheck(call)) {
+      return;
+    }
     byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
     if (WriteEffect.isConditionMet(write, header)
         && (!admitOrAwaitNewMaster(call, write)
@@ -173,7 +181,7 @@ final class Sequencer {
 
   /** E3: returns true if the delete of an expired record must precede {@code call}. */
   private boolean followsExpiry(Call call, long handle, byte @Nullable [] pending) {
-    if (call.deletesExpired) {
+    if (call.deletesExpired || checker.overwritesDisputedRecord(call)) {
       return false;
     }
     return pending == null
@@ -359,6 +367,14 @@ final class Sequencer {
       nextMaster = runtime.getSite();
       carried = List.of();
     }
+    boolean isDelta = isDelta(write, previous, effect, nextMaster);
+    boolean needsCheck = spreadsContent(call, write, previous, isDelta);
+    // Other writes must commit without another site, so only a standby checks their record.
+    boolean mayAskOtherSite =
+        call.deletesExpired || write.siteCount() > 1 || movesExplicitly(write);
+    if (needsCheck && !checker.admitOrCheck(call, mayAskOtherSite)) {
+      return;
+    }
     byte[] record = effect.record();
     long version = computeNextVersion(previous);
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
@@ -375,15 +391,19 @@ final class Sequencer {
 
     calls.suspend(call, WaitCause.QUEUE_COMMIT);
     call.unresolvedAttempts++;
-    Change mutation = encodeMutation(write, previous, effect, carried);
+    Change mutation = encodeMutation(write, previous, effect, carried, isDelta);
     // O1: the overlay holds the whole record, and an entry can have two encodings.
     long heldBytes = record.length + 2L * mutation.getLength();
     overlay.add(
         key,
         record,
         lacksValues,
-        new RecentWrite(write.writeId(), version, effect.result(), RecentWrites.RETENTION_MILLIS),
+        new RecentWrite(
+            write.writeId(), version, nextMaster, effect.result(), RecentWrites.RETENTION_MILLIS),
         heldBytes);
+    if (needsCheck || !isDelta) {
+      overlay.markChecked(key);
+    }
     orderedBytes += heldBytes;
     logSpace.countBytes(mutation.getLength());
     LocalCommit result = LocalCommit.create(write, record, effect.result());
@@ -423,10 +443,43 @@ final class Sequencer {
     return writes;
   }
 
+  /**
+   * A move or a multi-site write has the whole record, because a site that logs it in full must be
+   * able to apply it without the earlier mutations (B3, T5). So has a write with an expiry time,
+   * which a delta cannot carry (E1), and one that a rebuild may have to merge (F8).
+   */
+  private boolean isDelta(WriteRequest write, byte[] previous, WriteEffect effect, int nextMaster) {
+    return write.operation().isPartial()
+        && RecordFormat.isPresent(previous, 0)
+        && effect.isPresent()
+        && nextMaster == runtime.getSite()
+        && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
+        && !RecordFormat.hasExpiry(previous, 0)
+        && !RecordFormat.hasExpiry(effect.record(), 0)
+        && write.siteCount() <= 1
+        && replication.isOwnBaseCheckpointed();
+  }
+
+  /** C9: returns true if the mutation depends on a value or the expiry time of {@code previous}. */
+  private static boolean spreadsContent(
+      Call call, WriteRequest write, byte[] previous, boolean isDelta) {
+    return RecordFormat.isPresent(previous, 0)
+        && switch (write.operation()) {
+          case INCREMENT, MOVE -> true;
+          case UPDATE, UPDATE_OR_DELETE, SET_IF_ABSENT -> !isDelta;
+          case REPLACE ->
+              RecordFormat.hasExpiry(previous, 0) && !RecordExpirer.discardsRecord(call);
+          case DELETE -> call.deletesExpired;
+        };
+  }
+
   private Change encodeMutation(
-      WriteRequest write, byte[] previous, WriteEffect effect, List<RecentWrite> carried) {
+      WriteRequest write,
+      byte[] previous,
+      WriteEffect effect,
+      List<RecentWrite> carried,
+      boolean isDelta) {
     byte[] record = effect.record();
-    boolean multiSite = write.siteCount() > 1;
     Change.Metadata metadata =
         new Change.Metadata(
             RecordFormat.getOrigin(previous, 0),
@@ -434,20 +487,7 @@ final class Sequencer {
             write.writeId(),
             effect.result(),
             runtime.scheduler().getWallMillis(),
-            multiSite);
-    // A move or a multi-site write has the whole record, because a site that logs it in full must
-    // be able to apply it without the earlier mutations (B3, T5). So has a write with an expiry
-    // time, which a delta cannot carry (E1), and one that a rebuild may have to merge (F8).
-    boolean isDelta =
-        write.operation().isPartial()
-            && RecordFormat.isPresent(previous, 0)
-            && effect.isPresent()
-            && RecordFormat.getMasterSite(record, 0) == runtime.getSite()
-            && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
-            && !RecordFormat.hasExpiry(previous, 0)
-            && !RecordFormat.hasExpiry(record, 0)
-            && !multiSite
-            && replication.isOwnBaseCheckpointed();
+            /* multiSite= */ write.siteCount() > 1);
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)
         : Change.createImage(write.key(), record, metadata, carried);
@@ -478,8 +518,12 @@ final class Sequencer {
   private void acknowledgeDuplicate(
       Call call, WriteRequest write, RecentWrite original, byte[] current) {
     byte[] header = current.clone();
+    int masterSite =
+        original.masterSite() == RecentWrite.UNKNOWN_SITE
+            ? runtime.getSite()
+            : original.masterSite();
     RecordFormat.setState(
-        header, original.version(), runtime.getSite(), write.operation() != Operation.DELETE);
+        header, original.version(), masterSite, write.operation() != Operation.DELETE);
     call.unresolvedAttempts++;
     LocalCommit committed = LocalCommit.create(write, header, original.result());
     call.setLocalCommit(committed);

@@ -8,6 +8,7 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.Message.DigestRequest;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -89,6 +90,13 @@ final class Follower {
       uncommitted.add(LogEntry.parse(push.entry()));
     }
     submitCommitted(push.appliedPosition());
+  }
+
+  /** Another site's leader can ask too, and its epoch and position are those of another log. */
+  void handleDigestRequest(int node, DigestRequest request) {
+    if (node == leaderNode && request.epoch() == epoch) {
+      submitCommitted(request.appliedPosition());
+    }
   }
 
   void handleHeartbeat(Heartbeat heartbeat) {

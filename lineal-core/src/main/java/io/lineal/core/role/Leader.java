@@ -63,7 +63,14 @@ public final class Leader implements Role, Appender.Listener {
             partition, writer, appender, lease, membership, standbys, context.copyReceiver());
     this.router =
         new Router(
-            partition, writer.getEpoch(), appender, lease, replication, context.copySource());
+            partition,
+            writer.getEpoch(),
+            appender,
+            lease,
+            standbys,
+            replication,
+            context.copySource(),
+            partition.repairer());
     this.siteLifecycle =
         new SiteLifecycle(
             partition,
@@ -164,6 +171,8 @@ public final class Leader implements Role, Appender.Listener {
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
       case Message.CallProbe probe -> router.handleCallProbe(node, probe);
       case Message.CallProbeReply reply -> router.handleCallProbeReply(reply);
+      case Message.DigestReply reply -> router.handleDigestReply(node, reply);
+      case Message.RepairReply reply -> router.handleRepairReply(node, reply);
       case Message.StandbyStatus status -> {
         standbys.handleStatus(node, status);
         router.resumeWrites();

@@ -127,6 +127,8 @@ public final class Standby implements Role {
           current.handleHeartbeat(heartbeat);
         }
       }
+      case Message.DigestRequest request when follower != null ->
+          follower.handleDigestRequest(node, request);
       case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> {
         context.health().setPeerSites(keepAlive.stableSites());
         detector.handleKeepAlive(node, keepAlive);

@@ -58,7 +58,7 @@ class StoredFormatTest {
             Key.of("k"),
             record,
             new Change.Metadata(0, 7, 42, 2, 1000, true),
-            List.of(new RecentWrite(41, 4, 1, 500)))
+            List.of(new RecentWrite(41, 4, RecentWrite.UNKNOWN_SITE, 1, 500)))
         .write(changes);
 
     assertThat(
@@ -86,7 +86,8 @@ class StoredFormatTest {
                 mutation.getAfterSequence(),
                 mutation.getWriteId()))
         .containsExactly(5L, 9L, 7L, 42L);
-    assertThat(mutation.getRecentWrite(0)).isEqualTo(new RecentWrite(41, 4, 1, 500));
+    assertThat(mutation.getRecentWrite(0))
+        .isEqualTo(new RecentWrite(41, 4, RecentWrite.UNKNOWN_SITE, 1, 500));
   }
 
   @Test
@@ -103,7 +104,9 @@ class StoredFormatTest {
   @Property(seed = "1", tries = 200)
   void changeKeepsEveryResult(@ForAll long ownResult, @ForAll long recentResult) {
     List<RecentWrite> writes =
-        List.of(new RecentWrite(40, 3, recentResult, 400), new RecentWrite(41, 4, 1, 500));
+        List.of(
+            new RecentWrite(40, 3, 15, recentResult, 400),
+            new RecentWrite(41, 4, RecentWrite.UNKNOWN_SITE, 1, 500));
     Change change =
         Change.createImage(
             Key.of("k"),

@@ -22,6 +22,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -60,7 +61,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(849884625L);
+        .isEqualTo(4113729582L);
   }
 
   private List<Message> createMessages() {
@@ -116,6 +117,10 @@ class MessageCodecTest {
         new Message.Handover(
             drawLong(), random.nextBoolean(), drawElement(Impairment.values()), random.nextInt()),
         new Message.PrefixRequest(KeyPrefix.of("key" + drawLong()), drawSite(), drawLong()),
+        new Message.DigestRequest(drawLong(), drawLong(), Key.of("key" + drawLong())),
+        new Message.DigestReply(
+            Key.of("key" + drawLong()),
+            new RecordDigest(drawLong(), drawSite(), drawLong(), drawLong(), random.nextBoolean())),
         new Message.RepairRequest(Key.of("key" + drawLong())),
         new Message.RepairReply(Key.of("key" + drawLong()), drawBytes()),
         new Message.MutationRequest(drawLong(), drawLong()),

@@ -43,7 +43,7 @@ class HotKeyLimiterTest {
     for (int index = 0; index < durationMillis * WRITES_PER_MILLISECOND; index++) {
       if (limiter.tryAdmitWrite(HOT_KEY)) {
         version++;
-        writes.add(HOT_KEY, new RecentWrite(version, version, 0, RecentWrites.RETENTION_MILLIS));
+        writes.add(HOT_KEY, new RecentWrite(version, version, 0, 0, RecentWrites.RETENTION_MILLIS));
       }
       nowNanos += Duration.ofMillis(1).toNanos() / WRITES_PER_MILLISECOND;
     }

@@ -20,7 +20,7 @@ class RecentWritesTest {
 
   @Test
   void findsAWriteOnlyUnderItsKey() {
-    RecentWrite write = new RecentWrite(7, 3, 2, 1000);
+    RecentWrite write = new RecentWrite(7, 3, 4, 2, 1000);
     writes.add(ALICE, write);
 
     assertThat(writes.find(ALICE, 7)).isEqualTo(write);
@@ -31,7 +31,7 @@ class RecentWritesTest {
   @Test
   void keepsAVersionOfTheHighestGeneration() {
     long version = Generations.getVersionBase(Generations.MAX_GENERATION) + 1;
-    RecentWrite write = new RecentWrite(7, version, 2, 1000);
+    RecentWrite write = new RecentWrite(7, version, 4, 2, 1000);
     writes.add(ALICE, write);
 
     assertThat(writes.find(ALICE, 7)).isEqualTo(write);
@@ -39,8 +39,8 @@ class RecentWritesTest {
 
   @Test
   void storesOnlyTheUnexpiredWrites() {
-    writes.add(ALICE, new RecentWrite(7, 3, Long.MIN_VALUE, 1000));
-    writes.add(BOB, new RecentWrite(8, 1, 0, 100));
+    writes.add(ALICE, new RecentWrite(7, 3, 4, Long.MIN_VALUE, 1000));
+    writes.add(BOB, new RecentWrite(8, 1, 4, 0, 100));
     nowNanos += Duration.ofMillis(400).toNanos();
     StoredWrites.Encoder encoder =
         new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION, 2, 3});
@@ -49,7 +49,7 @@ class RecentWritesTest {
     RecentWrites restored = new RecentWrites(() -> 0);
     restored.restore(encoder.finish(Key.getHashSeed()));
 
-    assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, Long.MIN_VALUE, 600));
+    assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 4, Long.MIN_VALUE, 600));
     assertThat(restored.collect(BOB)).isEmpty();
   }
 
@@ -60,14 +60,15 @@ class RecentWritesTest {
 
     writes.restore(checkpoint.putLong(Key.getHashSeed()).putInt(1).finish());
 
-    assertThat(writes.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 2, 1000));
+    assertThat(writes.find(ALICE, 7))
+        .isEqualTo(new RecentWrite(7, 3, RecentWrite.UNKNOWN_SITE, 2, 1000));
   }
 
   @Test
   void restoresTheWritesOfAProcessWithAnotherHashSeed() {
     long seed = Key.getHashSeed() + 1;
-    RecentWrite aliceWrite = new RecentWrite(7, 3, 2, 1000);
-    RecentWrite bobWrite = new RecentWrite(8, 1, 0, 100);
+    RecentWrite aliceWrite = new RecentWrite(7, 3, 4, 2, 1000);
+    RecentWrite bobWrite = new RecentWrite(8, 1, 4, 0, 100);
     StoredWrites.Encoder encoder =
         new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION});
     encoder.add(ALICE.computeHash(seed), aliceWrite);
@@ -86,11 +87,11 @@ class RecentWritesTest {
   void keepsExactlyTheUnexpiredWritesWhileGrowingAndWrapping() {
     for (int version = 1; version <= 5000; version++) {
       nowNanos += Duration.ofMillis(1).toNanos();
-      writes.add(version % 2 == 0 ? ALICE : BOB, new RecentWrite(-version, version, 0, 1000));
+      writes.add(version % 2 == 0 ? ALICE : BOB, new RecentWrite(-version, version, 4, 0, 1000));
     }
 
     assertThat(writes.find(ALICE, -4000)).isNull();
-    assertThat(writes.find(BOB, -4001)).isEqualTo(new RecentWrite(-4001, 4001, 0, 1));
+    assertThat(writes.find(BOB, -4001)).isEqualTo(new RecentWrite(-4001, 4001, 4, 0, 1));
     assertThat(writes.collect(ALICE))
         .hasSize(500)
         .allMatch(write -> write.version() % 2 == 0 && write.version() > 4000);
