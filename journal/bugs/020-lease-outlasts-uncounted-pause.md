@@ -24,7 +24,8 @@ A repeated write is still recognized: a paused master's write IDs last longer, n
 **What remains.** A leader that nobody replaces during such a pause, because it is the only replica or its whole site is paused, can order or forward a write whose client has timed out.
 The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted, and has no test.
 
-**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: COSTFIGURE A load of reads alone now appends entries, as `LATEST` reads do, and
+**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine.
+A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
 
 **Tests.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts` and `masterRefusesAWriteThatAReplacedLeaderForwards`.

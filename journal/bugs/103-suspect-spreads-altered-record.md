@@ -23,7 +23,8 @@ needs no decision. Without a standby, an explicit move and a multi-site write as
 **Limits.** A write proceeds unchecked if no replica can be asked, or none answers within 400 ms. Refusing it would make a standby's failure stop writes. Memory that changes after the check is not noticed. A copy from a suspect,
 for an empty standby or a site that is far behind, is not checked either: `verify` then finds two replicas that differ from the others.
 
-**Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap, and a disk read at the standby if the record is not cached there. Plain updates, replacements and deletes pay nothing.
+**Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap, and a disk read at the standby if the record is not cached there. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
+Plain updates, replacements and deletes pay nothing.
 Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites. There are two new peer messages.
 
 **Tests.** `AlteredRecordScenarioTest`: an update, a move with the standby down, an altered standby, and a dispute that no third replica decides.
