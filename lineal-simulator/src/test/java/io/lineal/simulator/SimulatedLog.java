@@ -10,6 +10,7 @@ import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.QueueSpace;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class SimulatedLog {
   private long firstPosition = 1;
   private long trimPosition = 1;
   private boolean trimmingSuspended;
+  private QueueSpace space = QueueSpace.AVAILABLE;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
@@ -58,6 +60,10 @@ final class SimulatedLog {
     this.environment = environment;
     this.rates = rates;
     this.onCommit = onCommit;
+  }
+
+  void setSpace(QueueSpace space) {
+    this.space = space;
   }
 
   /** Stores later entries without the changes that {@code isOmitted} accepts. */
@@ -274,6 +280,11 @@ final class SimulatedLog {
     @Override
     public long getFirstPosition() {
       return firstPosition;
+    }
+
+    @Override
+    public QueueSpace getSpace() {
+      return space;
     }
 
     @Override

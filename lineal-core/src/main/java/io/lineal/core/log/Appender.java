@@ -8,6 +8,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.core.spi.Transport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -146,14 +147,16 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public boolean hasImportCapacity() {
     // Where this site's writes are what delays the applier, imports keep an equal share.
     long limitBytes = Math.clamp(pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
-    return pendingImportBytes < limitBytes && importAllowanceBytes > 0;
+    return pendingImportBytes < limitBytes && mayImport();
+  }
+
+  private boolean mayImport() {
+    return importAllowanceBytes > 0 && writer.getSpace() != QueueSpace.CRITICAL;
   }
 
   @Override
   public int getCatchUpCapacityBytes() {
-    return importAllowanceBytes > 0
-        ? (int) Math.max(catchUpLimit.getBytes() - pendingImportBytes, 0)
-        : 0;
+    return mayImport() ? (int) Math.max(catchUpLimit.getBytes() - pendingImportBytes, 0) : 0;
   }
 
   @Override

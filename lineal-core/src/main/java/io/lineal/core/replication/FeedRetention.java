@@ -29,6 +29,8 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
    */
   private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
 
+  static final FeedRetention NONE = new FeedRetention(Long.MAX_VALUE, Long.MAX_VALUE);
+
   static FeedRetention compute(ReplicaView replica) {
     ReplicaSettings settings = replica.runtime().settings();
     Progress progress = replica.state().getProgress();

@@ -11,6 +11,7 @@ import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.QueueSpace;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,6 +30,7 @@ final class LogTrimmer {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofMinutes(1).toMillis();
 
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
@@ -42,6 +44,7 @@ final class LogTrimmer {
   private long trimmedBytes;
   private long previousSequence;
   private long searchNanos;
+  private long futureDatedPosition;
   private boolean searching;
   private boolean closed;
 
@@ -94,7 +97,18 @@ final class LogTrimmer {
 
   /** Returns true if little of the log is left before writes are refused. */
   boolean isNearlyFull() {
-    return getLogBytes() > getNearlyFullBytes();
+    return getLogBytes() > getNearlyFullBytes() || isSpaceLow();
+  }
+
+  /**
+   * Returns true if writes are refused: at the log's size limit, or at that of the queue's disks.
+   */
+  boolean isFull() {
+    return getLogBytes() >= runtime.settings().maxLogBytes() || isSpaceLow();
+  }
+
+  private boolean isSpaceLow() {
+    return log.getSpace() != QueueSpace.AVAILABLE;
   }
 
   private long getNearlyFullBytes() {
@@ -116,7 +130,8 @@ final class LogTrimmer {
   boolean needsRemoteCheckpoint() {
     long ownSequence = replica.getCheckpoint().cursor().get(runtime.getSite());
     return (getLogBytes() > runtime.settings().getExtendedRetentionBytes()
-            || computeStoredBytes() > getNearlyFullBytes())
+            || computeStoredBytes() > getNearlyFullBytes()
+            || isSpaceLow())
         && searchedBounds.requiredSequence() < ownSequence;
   }
 
@@ -125,7 +140,7 @@ final class LogTrimmer {
   }
 
   void tick() {
-    commitLog.setLogFull(computeStoredBytes() >= runtime.settings().maxLogBytes());
+    commitLog.setLogFull(computeStoredBytes() >= runtime.settings().maxLogBytes() || isSpaceLow());
     long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
     if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
       return;
@@ -135,6 +150,10 @@ final class LogTrimmer {
     if (computeStoredBytes() > getNearlyFullBytes()
         && computeOffset(replica.state().getPosition() - replica.getCheckpoint().position(), 0)
             > runtime.settings().maxLogBytes() / 2) {
+      replica.requestCheckpoint();
+    }
+    if (isSpaceLow()
+        && replica.state().getProgress().loggedBytes() > replica.getCheckpoint().loggedBytes()) {
       replica.requestCheckpoint();
     }
     Bounds bounds = computeBounds();
@@ -172,6 +191,16 @@ final class LogTrimmer {
         anyCatchingUp
             ? runtime.settings().getExtendedRetentionBytes()
             : runtime.settings().retentionBytes();
+    if (isSpaceLow()) {
+      return new Bounds(
+          requiredPosition,
+          requiredPosition,
+          requiredSequence,
+          requiredSequence,
+          0,
+          0,
+          FeedRetention.NONE);
+    }
     long expiredBytes =
         getLogBytes() > retentionBytes
             ? replica.state().getProgress().loggedBytes() - retentionBytes
@@ -255,6 +284,9 @@ final class LogTrimmer {
             trimListener.accept(position, entry);
             log.trim(position);
             releaseLastEntry(bounds, position, entry);
+            if (isFutureDated(entry)) {
+              searchPastFutureEntries(bounds, position);
+            }
           }
         },
         this::handleFailure);
@@ -271,6 +303,50 @@ final class LogTrimmer {
         && !isKept(bounds, position, entry)) {
       commitLog.addBarrier(() -> {});
     }
+  }
+
+  /**
+   * Entries that were written under clocks that were ahead would not expire until that time. They
+   * are trimmed with the first later entry that does, and a barrier ensures that there is one.
+   */
+  private void searchPastFutureEntries(Bounds bounds, long position) {
+    if (futureDatedPosition != position) {
+      futureDatedPosition = position;
+      commitLog.addBarrier(() -> {});
+    }
+    if (position < bounds.requiredPosition()) {
+      searching = true;
+      new LogSearch(
+              log,
+              (probed, entry) -> !isFutureDated(entry) && isKept(bounds, probed, entry),
+              kept -> trimIfExpired(bounds, position, kept - 1),
+              this::handleFailure)
+          .findFirst(position + 1, bounds.requiredPosition() + 1);
+    }
+  }
+
+  private boolean isFutureDated(LogEntry entry) {
+    return entry.createdMillis() > runtime.expiryClock().getEntryMillis() + MAX_CLOCK_ERROR_MILLIS;
+  }
+
+  /** The entries before {@code position} are at least as old as it is, whatever their times. */
+  private void trimIfExpired(Bounds bounds, long firstPosition, long position) {
+    if (closed || position == firstPosition) {
+      searching = false;
+      return;
+    }
+    log.read(
+        position,
+        position,
+        1,
+        entries -> {
+          if (isKept(bounds, position, LogEntry.parse(entries.getFirst()))) {
+            searching = false;
+          } else {
+            trimTo(bounds, position);
+          }
+        },
+        this::handleFailure);
   }
 
   private void handleFailure(Exception cause) {

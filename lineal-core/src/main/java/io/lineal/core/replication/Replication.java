@@ -238,6 +238,10 @@ public final class Replication {
     return trimmer.getLogBytes();
   }
 
+  public boolean isLogFull() {
+    return trimmer.isFull();
+  }
+
   public List<SiteLag> getLags() {
     return sites.stream()
         .map(site -> lagMetersBySite.get(site.getSite()).getLag(copyReceiver))

@@ -322,7 +322,7 @@ final class Sequencer {
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (usesKeyRate && !movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
-    } else if (replication.getLogBytes() >= runtime.settings().maxLogBytes()) {
+    } else if (replication.isLogFull()) {
       calls.fail(call, Status.QUEUE_FULL);
     } else if (lacksConfirmingSites(write)) {
       calls.failUnreachable(call, selectSites(/* canConfirm= */ false));

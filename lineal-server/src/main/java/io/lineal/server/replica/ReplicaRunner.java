@@ -45,6 +45,7 @@ public final class ReplicaRunner {
   private static final Duration STOP_DELAY = Duration.ofMillis(500);
 
   private static final Duration LINK_CHECK_PERIOD = Duration.ofSeconds(1);
+  private static final Duration POSITION_RECORD_PERIOD = Duration.ofMillis(200);
   private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
   private static final int MAX_PENDING_SCAN_COUNT = 64;
 
@@ -109,6 +110,7 @@ public final class ReplicaRunner {
   CompletableFuture<@Nullable Throwable> start() {
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
     scheduler.execute(this::keepLinksOpen);
+    scheduler.execute(this::recordPosition);
     scheduler.execute(this::publishExpiryTime);
     scheduler.execute(this::publishFirstCheckpoint);
     scheduler.execute(() -> watchDurability(Long.MAX_VALUE));
@@ -266,6 +268,11 @@ public final class ReplicaRunner {
   private void publishExpiryTime() {
     environment.expiryClock().publishTime(replica.readClocks().confirmedMillis());
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishExpiryTime);
+  }
+
+  private void recordPosition() {
+    environment.queue().recordCommitted(partition, replica.getStatus().position());
+    scheduler.schedule(POSITION_RECORD_PERIOD.toNanos(), this::recordPosition);
   }
 
   private void keepLinksOpen() {
