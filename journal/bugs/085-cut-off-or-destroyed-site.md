@@ -13,7 +13,9 @@ A cut between sites often leaves the operator's host in reach of both sides, as 
 The site's leaders log their retirement (F10), normally within a second of the fence and so ten before a successor writes. The order names incarnations, so a late one cannot hit a site that has rejoined, and it goes only to a site with the survivors' cluster ID and the right name.
 I did not refuse the takeover of a reachable site instead, because the manual allows stopping only its clients.
 
-**Cost.** A dead site takes the command's connect timeout of 5 s, during the takeover's own wait of 11 s. The reports have a new field, `incarnation`.
+My first version connected in the command's own thread. The fault check's connector retries for 60 s, so its takeover of a dead site took 61 s, and `CheckSiteChangesTest` failed. It now connects in the background.
+
+**Cost.** Repeating the command after the takeover has ended can take 5 s longer. The reports have a new field, `incarnation`.
 
 ## Why the rest stays
 

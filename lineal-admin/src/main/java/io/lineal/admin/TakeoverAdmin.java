@@ -5,12 +5,10 @@ import io.lineal.admin.SiteReport.State;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.TakeoverCondition.Reason;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
-import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,8 +62,9 @@ public final class TakeoverAdmin {
   public List<TakeoverReport> takeOver(List<String> siteNames) throws IOException {
     List<String> lostSites =
         siteNames.stream().map(name -> config.getSite(name).name()).distinct().toList();
-    try (SiteConnections connections = new SiteConnections(connector)) {
-      return new Run(lostSites, connections, connectToSurvivors(connections, lostSites)).awaitEnd();
+    try (SiteConnections connections = new SiteConnections(connector);
+        Run run = new Run(lostSites, connectToSurvivors(connections, lostSites))) {
+      return run.awaitEnd();
     }
   }
 
@@ -96,18 +95,17 @@ public final class TakeoverAdmin {
   }
 
   /** One execution of the command. */
-  private final class Run {
+  private final class Run implements AutoCloseable {
     private final List<String> lostSites;
-    private final SiteConnections connections;
+    private final Map<String, LostSiteNotifier> notifiers = new LinkedHashMap<>();
     private final List<LinealClient> clients;
     private final SequencedMap<LinealClient, SiteReport> survivors = new LinkedHashMap<>();
     private final TakeoverProgress progress;
     private long lastAcceptedNanos = System.nanoTime();
     private String summary = "";
 
-    private Run(List<String> lostSites, SiteConnections connections, List<LinealClient> clients) {
+    private Run(List<String> lostSites, List<LinealClient> clients) {
       this.lostSites = lostSites;
-      this.connections = connections;
       this.clients = clients;
       List<String> siteNames = clients.getFirst().getSiteNames();
       this.progress =
@@ -133,17 +131,15 @@ public final class TakeoverAdmin {
             "there is nothing to take over, because no partition has %s as a member"
                 .formatted(String.join(" or ", lostSites)));
       }
+      notifiers.values().forEach(LostSiteNotifier::awaitConnection);
+      notifyLostSites();
       return progress.listTakeovers();
     }
 
     private boolean advanceTakeover() throws IOException {
       fetchReports();
       if (progress.hasStarted()) {
-        long startNanos = System.nanoTime();
-        for (String site : lostSites) {
-          retireIfReachable(site);
-        }
-        lastAcceptedNanos += System.nanoTime() - startNanos;
+        notifyLostSites();
       }
       String refusal = findRefusal();
       if (refusal == null && progress.isFinished()) {
@@ -168,20 +164,19 @@ public final class TakeoverAdmin {
       return false;
     }
 
-    /**
-     * F10: a site that is only cut off from the survivors cannot hear of its fence from them. If
-     * this host reaches it, it stops serving before the successors start.
-     */
-    private void retireIfReachable(String site) throws IOException {
-      try {
-        LinealClient client = connections.getClient(config.getSite(site));
-        if (client.getClusterId() == clients.getFirst().getClusterId()) {
-          new SiteNodes(client.getAdmin())
-              .sendCommand(new RetireSite(progress.listFenceIncarnations(site)));
-        }
-      } catch (RefusedException | ConfigException _) {
-        // The site is down, or its addresses belong to other nodes by now.
+    private void notifyLostSites() {
+      long clusterId = clients.getFirst().getClusterId();
+      for (String site : lostSites) {
+        notifiers
+            .computeIfAbsent(
+                site, _ -> new LostSiteNotifier(connector, config.getSite(site), clusterId))
+            .sendFences(progress.listFenceIncarnations(site));
       }
+    }
+
+    @Override
+    public void close() {
+      notifiers.values().forEach(LostSiteNotifier::close);
     }
 
     private void fetchReports() throws IOException {
