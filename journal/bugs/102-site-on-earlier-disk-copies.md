@@ -18,7 +18,7 @@ A leader that sees a higher sequence of its own log, or a later revision of its 
 and `site rebuild` repairs it. The others log nothing, so the current disks can still return. A leader that is merely outdated sees the same evidence, but has been fenced and cannot commit.
 
 The check must precede the first write, or new sequences hide the gap. So a membership reply has the cursor, and such a reply confirms nothing ([bug 68](068-old-nodes-serve-after-a-takeover.md)). A restarted site waits 3 s for all sites before
-it settles for half of them. The first status is compared with the recovered sequence, because a leader deletes expired records by itself.
+it settles for half of them. [Bug 230](230-unconfirmed-writes-hide-a-rollback.md) has the writes that a leader orders by itself, and [bug 232](232-rolled-back-epoch-stops-replication.md) the epochs.
 
 Going to `EXPORTING` was the alternative. That starts the rebuild without an operator, who may still have the current disks.
 

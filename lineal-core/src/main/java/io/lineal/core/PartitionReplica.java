@@ -101,6 +101,7 @@ public final class PartitionReplica implements Replica {
             eligibility,
             health,
             new StatusInbox(runtime),
+            incarnationGuard::isConfirmed,
             this::transitionTo);
     this.role = Standby.createInitial(context);
   }

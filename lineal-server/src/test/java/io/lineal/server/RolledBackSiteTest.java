@@ -27,20 +27,11 @@ class RolledBackSiteTest {
       cluster.startAll();
       writePassword(cluster, "old");
       cluster.stopAll();
-      for (NodeConfig node : config.getSite(0).listNodes()) {
-        copyDirectory(node.dataDirectory(), getCopyPath(node));
-      }
+      copyDisks(config);
       cluster.startAll();
       long version = writePassword(cluster, "new");
-      cluster.stopNode(0);
-      cluster.stopQueue(0);
-      for (NodeConfig node : config.getSite(0).listNodes()) {
-        Files.move(node.dataDirectory(), directory.resolve(node.name() + "-current"));
-        Files.move(getCopyPath(node), node.dataDirectory());
-      }
 
-      cluster.startQueue(0);
-      cluster.startNode(0);
+      restartOnCopies(cluster);
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(
@@ -62,6 +53,51 @@ class RolledBackSiteTest {
       assertThat(cluster.getClient(0).get("user").getString("password")).isEqualTo("new");
       assertThat(writePassword(cluster, "newest")).isGreaterThan(version);
     }
+  }
+
+  /** The copies lack no write, but site 1 has seen a later epoch than they have. */
+  @Test
+  void siteWhoseCopiesLackOnlyEpochsReplicatesAgain() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 2, 1, 1);
+    try (TestCluster cluster = new TestCluster(config)) {
+      cluster.startAll();
+      writePassword(cluster, "old");
+      cluster.getClient(0).write("user", Write.update(Map.of("site", "0")).withMasterSite(0));
+      cluster.stopAll();
+      copyDisks(config);
+      cluster.startAll();
+      for (int count = 0; count < 2; count++) {
+        cluster.stopNode(0);
+        cluster.startAll();
+      }
+
+      restartOnCopies(cluster);
+
+      cluster.waitUntilReady(0);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptionsInstanceOf(RefusedException.class)
+          .until(() -> "old".equals(cluster.getClient(1).get("user").getString("password")));
+      writePassword(cluster, "new");
+      assertThat(cluster.getClient(1).get("user").getString("password")).isEqualTo("new");
+    }
+  }
+
+  private void copyDisks(ClusterConfig config) throws IOException {
+    for (NodeConfig node : config.getSite(0).listNodes()) {
+      copyDirectory(node.dataDirectory(), getCopyPath(node));
+    }
+  }
+
+  private void restartOnCopies(TestCluster cluster) throws IOException {
+    cluster.stopNode(0);
+    cluster.stopQueue(0);
+    for (NodeConfig node : cluster.getConfig().getSite(0).listNodes()) {
+      Files.move(node.dataDirectory(), directory.resolve(node.name() + "-current"));
+      Files.move(getCopyPath(node), node.dataDirectory());
+    }
+    cluster.startQueue(0);
+    cluster.startNode(0);
   }
 
   private static long writePassword(TestCluster cluster, String password) {

@@ -213,22 +213,38 @@ public final class IncarnationGuard {
 
   /**
    * Returns true if a site that would know of a replacement has answered. Every other site logs a
-   * rebuild. A takeover may include further sites, but its survivors are a majority (K1), so half
-   * of the sites, this one included, have one of them.
+   * rebuild. A takeover may include further sites, but its survivors are a majority, or the half
+   * with the lowest site ID (K1). Any other such set, this site included, has one of them.
    */
   private boolean hasQuorum() {
     SiteSet voters = getVoters();
-    int answerCount = voters.filter(this::hasAnswered).size();
-    return voters.isEmpty() || (answerCount > 0 && 2 * (answerCount + 1) >= voters.size() + 1);
+    SiteSet silentSites = voters.filter(site -> !hasAnswered(site));
+    SiteSet heardSites = voters.filter(this::hasAnswered).with(runtime.getSite());
+    return silentSites.size() < heardSites.size()
+        || (heardSites.size() > 1
+            && silentSites.size() == heardSites.size()
+            && heardSites.toList().getFirst() < silentSites.toList().getFirst());
   }
 
   /** Returns the other sites that may have served. */
   private SiteSet getVoters() {
     Membership membership = replica.state().getMembership();
-    return membership
-        .getActiveSites(SiteSet.EMPTY)
-        .without(runtime.getSite())
-        .filter(site -> membership.getMember(site).phase() != Member.Phase.JOINING);
+    SiteSet sites = membership.getActiveSites(SiteSet.EMPTY).without(runtime.getSite());
+    SiteSet joinedSites = sites.filter(site -> !isJoining(membership, site));
+    // A joining site can catch up with any other one, and then serves without this site's
+    // knowledge.
+    return sites.filter(
+        site -> joinedSites.contains(site) || (!joinedSites.isEmpty() && mayHaveJoined(site)));
+  }
+
+  private boolean mayHaveJoined(int site) {
+    Answer answer = answersBySite.get(site);
+    return replica.state().getMembership().getMember(site).isKnown()
+        && (answer == null || !hasAnswered(site) || !isJoining(answer.membership(), site));
+  }
+
+  private static boolean isJoining(Membership membership, int site) {
+    return membership.getMember(site).phase() == Member.Phase.JOINING;
   }
 
   /** The empty or replaced nodes of {@code site} do not know what its current log has. */

@@ -19,6 +19,7 @@ public final class RemoteSite implements SourceSite {
   private static final long SHORT_OUTAGE_NANOS = Duration.ofSeconds(6).toNanos();
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long BROADCAST_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long EPOCH_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
   private static final double MIN_CLOCK_RATE = 0.98;
   private static final int UNKNOWN_NODE = -1;
 
@@ -198,10 +199,16 @@ public final class RemoteSite implements SourceSite {
     return getSilenceNanos() < REACHABILITY_TIMEOUT_NANOS;
   }
 
-  /** Returns false, and keeps the previous status, if {@code latest} is not newer. */
+  /**
+   * Returns false, and keeps the previous status, if {@code latest} is not newer. After a long
+   * silence any status counts, as it does for a new leader of this site, because a site that starts
+   * on earlier copies of its disks repeats its epochs (F12).
+   */
   boolean update(int node, SiteStatus latest) {
-    if (latest.epoch() < status.epoch()
-        || (latest.epoch() == status.epoch() && latest.clockNanos() - status.clockNanos() < 0)) {
+    boolean isOlder =
+        latest.epoch() < status.epoch()
+            || (latest.epoch() == status.epoch() && latest.clockNanos() - status.clockNanos() < 0);
+    if (isOlder && getSilenceNanos() < EPOCH_RETENTION_NANOS) {
       return false;
     }
     status = latest;

@@ -270,7 +270,7 @@ public final class Replication {
   /** Returns true if the accepted {@code status} is the first from a new leader of its site. */
   public boolean handleStatus(int node, SiteStatus status) {
     RemoteSite site = getSite(status.site());
-    boolean newLeader = status.epoch() > site.getEpoch();
+    long previousEpoch = site.getEpoch();
     if (site.update(node, status)) {
       site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
       streamsBySite.get(status.site()).updateStreams();
@@ -278,6 +278,7 @@ public final class Replication {
         replica.requestCheckpoint();
       }
     }
+    boolean newLeader = site.getEpoch() != previousEpoch;
     if (newLeader) {
       sendStatus(site); // It needs a clock reading and this site's subscriptions at once.
     }

@@ -33,6 +33,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides what a leader does with a request: answer, order, forward, redirect or wait.
@@ -49,6 +50,7 @@ public final class Router {
   private final Lease lease;
   private final Replication replication;
   private final CopySource copySource;
+  private final BooleanSupplier isConfirmed;
   private final PendingCalls calls;
   private final RecordReplier replier;
   private final RecordExpirer expirer;
@@ -65,7 +67,8 @@ public final class Router {
       Standbys standbys,
       Replication replication,
       CopySource copySource,
-      RecordRepairer repairer) {
+      RecordRepairer repairer,
+      BooleanSupplier isConfirmed) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.records = replica.records();
@@ -73,6 +76,7 @@ public final class Router {
     this.lease = lease;
     this.replication = replication;
     this.copySource = copySource;
+    this.isConfirmed = isConfirmed;
     this.calls = new PendingCalls(replica, commitLog, this::routeCall);
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
@@ -112,7 +116,7 @@ public final class Router {
     // As a request from another site, it is redirected, not forwarded, if the record has left.
     Call call = new Call(move, responder, targetSite == runtime.getSite() ? namedSite : targetSite);
     call.isInternal = true;
-    calls.submit(call);
+    submitIfConfirmed(call);
   }
 
   public void handleForward(int node, Forward forward) {
@@ -131,7 +135,16 @@ public final class Router {
     call.clientVersion = forward.clientVersion();
     call.redirected = forward.redirected();
     call.routeVersion = forward.routeVersion();
-    calls.submit(call);
+    submitIfConfirmed(call);
+  }
+
+  /** F12: a mutation takes a sequence, which could hide that the log has been rolled back. */
+  private void submitIfConfirmed(Call call) {
+    if (isConfirmed.getAsBoolean()) {
+      calls.submit(call);
+    } else {
+      call.responder.respond(call.request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+    }
   }
 
   public void handleForwardReply(ForwardReply reply) {
@@ -189,7 +202,9 @@ public final class Router {
     checker.tick();
     sequencer.tick();
     forwarder.tick();
-    expirer.deleteExpiredRecords();
+    if (isConfirmed.getAsBoolean() && replica.state().isServing()) {
+      expirer.deleteExpiredRecords();
+    }
     calls.routeDueCalls();
   }
 

@@ -70,7 +70,8 @@ public final class Leader implements Role, Appender.Listener {
             standbys,
             replication,
             context.copySource(),
-            partition.repairer());
+            partition.repairer(),
+            context.isConfirmed());
     this.siteLifecycle =
         new SiteLifecycle(
             partition,

@@ -1,0 +1,118 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.SiteCondition.State;
+import io.lineal.core.format.Member;
+import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** F11, F12: which answers confirm a site, and what it commits before that. */
+class UnconfirmedSiteScenarioTest {
+  abstract static class Scenario extends ConfirmationScenarioTest.Scenario {
+    Scenario(int siteCount) {
+      super(siteCount);
+    }
+
+    /** Restarts sites 0 and {@code peer}, which then reach only each other. */
+    Runnable restartSiteZeroWith(int peer) {
+      List<Integer> sites = List.of(0, peer);
+      Runnable heal =
+          cluster.network.cutLinks(
+              (from, to) -> sites.contains(from.site) != sites.contains(to.site), false);
+      restartNodes(cluster.nodes.stream().filter(node -> sites.contains(node.site)).toList());
+      return heal;
+    }
+
+    long getOwnSequence(int site) {
+      return cluster.selectLeader(site).getStatus().cursor().get(site);
+    }
+  }
+
+  @Nested
+  class FiveSites extends Scenario {
+    FiveSites() {
+      super(5);
+    }
+
+    @Test
+    void expiredRecordIsDeletedOnlyAfterTheConfirmation() {
+      WriteRequest request =
+          new WriteRequest(
+              0,
+              KEY,
+              environment.loop.getNanos() + TIMEOUT,
+              environment.random.nextLong(),
+              Operation.REPLACE,
+              encodeField("session"),
+              WriteRequest.UNCONDITIONAL,
+              /* siteCount= */ 1,
+              WriteRequest.AUTOMATIC_MASTER,
+              ExpiryChange.after(Duration.ofSeconds(8)));
+      awaitVersion(client.write(0, cluster.timelines.registerWrite(request)));
+      long sequence = getOwnSequence(0);
+
+      Runnable heal = restartSiteZeroWith(1);
+      environment.loop.runFor(30 * SECOND);
+
+      assertThat(getOwnSequence(0)).isEqualTo(sequence);
+      heal.run();
+      waitUntil(() -> getOwnSequence(0) == sequence + 1);
+    }
+
+    @Test
+    void forwardedWriteIsOrderedOnlyAfterTheConfirmation() {
+      long sequence = getOwnSequence(0);
+      Runnable heal =
+          cluster.network.cutLinks(
+              (from, to) -> (from.site == 0 && to.site > 1) || (to.site == 0 && from.site > 1),
+              false);
+      restartNodes(cluster.getNodes(0));
+
+      Client.Call write = update(1, KEY, "name");
+      environment.loop.runFor(3 * SECOND);
+
+      assertThat(getOwnSequence(0)).isEqualTo(sequence);
+      heal.run();
+      assertThat(awaitVersion(write)).isEqualTo(4);
+    }
+  }
+
+  @Nested
+  class FourSites extends Scenario {
+    FourSites() {
+      super(4);
+    }
+
+    @Test
+    void siteThatWasJoiningMayHaveCompletedAMajority() {
+      var _ = cluster.network.cutLinks((from, to) -> from.site + to.site == 3 + 4, false);
+      int newSite = cluster.siteChanger.addSite(2);
+      environment.loop.runFor(5 * SECOND);
+      Member member = cluster.timelines.getMembership(0).getMember(newSite);
+      assertThat(member.isKnown()).isTrue();
+      assertThat(member.phase()).isEqualTo(Member.Phase.JOINING);
+
+      var _ = restartSiteZeroWith(1);
+
+      assertSiteZeroUnconfirmed();
+    }
+
+    /** K1: the other half may have taken over two sites that it last saw as new. */
+    @Test
+    void onlyTheHalfWithTheLowestSiteIdIsConfirmed() {
+      var _ = restartSiteZeroWith(1);
+      restartNodes(cluster.nodes.stream().filter(node -> node.site > 1).toList());
+
+      awaitVersion(update(0, KEY, "name"));
+      assertThat(cluster.selectLeader(2).getStatus().siteCondition().state())
+          .isEqualTo(State.UNCONFIRMED);
+    }
+  }
+}
