@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCondition.State;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.WriteRequest;
@@ -23,11 +24,14 @@ class UnconfirmedSiteScenarioTest {
     /** Restarts sites 0 and {@code peer}, which then reach only each other. */
     Runnable restartSiteZeroWith(int peer) {
       List<Integer> sites = List.of(0, peer);
-      Runnable heal =
-          cluster.network.cutLinks(
-              (from, to) -> sites.contains(from.site) != sites.contains(to.site), false);
+      Runnable heal = separateSites(sites);
       restartNodes(cluster.nodes.stream().filter(node -> sites.contains(node.site)).toList());
       return heal;
+    }
+
+    Runnable separateSites(List<Integer> sites) {
+      return cluster.network.cutLinks(
+          (from, to) -> sites.contains(from.site) != sites.contains(to.site), false);
     }
 
     long getOwnSequence(int site) {
@@ -66,6 +70,18 @@ class UnconfirmedSiteScenarioTest {
       waitUntil(() -> getOwnSequence(0) == sequence + 1);
     }
 
+    /** Site 1 may have taken over sites 0 and 2 since its answer. */
+    @Test
+    void answerOfASiteThatHasFallenSilentDoesNotCount() {
+      Runnable heal = restartSiteZeroWith(1);
+      var _ = separateSites(List.of(0, 2));
+      environment.loop.runFor(4 * SECOND);
+
+      heal.run();
+
+      assertSiteZeroUnconfirmed();
+    }
+
     @Test
     void forwardedWriteIsOrderedOnlyAfterTheConfirmation() {
       long sequence = getOwnSequence(0);
@@ -102,6 +118,20 @@ class UnconfirmedSiteScenarioTest {
       var _ = restartSiteZeroWith(1);
 
       assertSiteZeroUnconfirmed();
+    }
+
+    /** Site 0 has logged the proposal, so site 1 may have fenced site 3 without its knowledge. */
+    @Test
+    void openProposalOfATakeoverConfirmsNeitherSide() {
+      cluster.getNodes(3).forEach(Node::crash);
+      var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.EMPTY.with(3));
+      waitUntil(() -> !cluster.timelines.getMembership(0).getSuccession().getProposers().isEmpty());
+
+      var _ = restartSiteZeroWith(3);
+
+      assertSiteZeroUnconfirmed();
+      assertThat(cluster.selectLeader(3).getStatus().siteCondition().state())
+          .isEqualTo(State.UNCONFIRMED);
     }
 
     /** K1: the other half may have taken over two sites that it last saw as new. */

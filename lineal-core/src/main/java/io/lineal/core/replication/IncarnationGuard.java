@@ -31,6 +31,9 @@ public final class IncarnationGuard {
   /** Longer than the interval of the statuses that a standby receives. */
   private static final long SILENCE_NANOS = Duration.ofMillis(800).toNanos();
 
+  /** Shorter than the silence that a takeover needs (K1). */
+  private static final long ANSWER_VALIDITY_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** No rebuild ends sooner than this after a site's last contact. */
   private static final long MIN_REBUILD_NANOS =
       Duration.ofMillis(RecentWrites.RETENTION_MILLIS).toNanos();
@@ -43,7 +46,7 @@ public final class IncarnationGuard {
   /** The last answer of each site since this replica's start or last long pause. */
   private final Map<Integer, Answer> answersBySite = new TreeMap<>();
 
-  private record Answer(Membership membership, SequenceVector cursor) {}
+  private record Answer(Membership membership, SequenceVector cursor, long receivedNanos) {}
 
   private boolean confirmed;
   private int reportedIncarnation;
@@ -127,6 +130,7 @@ public final class IncarnationGuard {
     if (clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS) {
       awaitingAnswer = false;
     }
+    answersBySite.values().removeIf(this::isOutdated);
     // An outdated membership may lack voters, so a confirmation by its answers must not last.
     confirmed |=
         hasCurrentMembership.getAsBoolean()
@@ -180,7 +184,7 @@ public final class IncarnationGuard {
       removedIncarnation = Math.max(removedIncarnation, view.incarnation());
     }
     if (isCurrent) {
-      answersBySite.put(site, new Answer(remote, cursor));
+      answersBySite.put(site, new Answer(remote, cursor, runtime.getNanos()));
       awaitingAnswer &= !hasQuorum();
       if (isConfirmed()) {
         nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
@@ -197,6 +201,12 @@ public final class IncarnationGuard {
         && (listAwaitedSites().isEmpty()
             || clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS)
         && answersBySite.values().stream().noneMatch(this::isAheadOfReplica);
+  }
+
+  /** Evidence of a rollback stays true, however old it is. */
+  private boolean isOutdated(Answer answer) {
+    return runtime.hasReached(answer.receivedNanos() + ANSWER_VALIDITY_NANOS)
+        && !isAheadOfReplica(answer);
   }
 
   private boolean isAheadOfReplica(Answer answer) {
@@ -247,15 +257,26 @@ public final class IncarnationGuard {
     return membership.getMember(site).phase() == Member.Phase.JOINING;
   }
 
-  /** The empty or replaced nodes of {@code site} do not know what its current log has. */
+  /**
+   * The empty or replaced nodes of {@code site} do not know what its current log has. A site that
+   * has logged the proposal of a takeover may have missed its fence.
+   */
   private boolean hasAnswered(int site) {
     Answer answer = answersBySite.get(site);
-    if (answer == null) {
+    if (answer == null
+        || isProposedForTakeover(answer.membership(), runtime.getSite())
+        || isProposedForTakeover(replica.state().getMembership(), site)) {
       return false;
     }
     Member responder = answer.membership().getMember(site);
     Member known = replica.state().getMembership().getMember(site);
     return responder.isSameIncarnation(known) || responder.incarnation() > known.incarnation();
+  }
+
+  private static boolean isProposedForTakeover(Membership membership, int site) {
+    return membership.getMember(site).isActive()
+        && membership.members().stream()
+            .anyMatch(member -> member.takeover().proposedSites().contains(site));
   }
 
   private void startWait() {
