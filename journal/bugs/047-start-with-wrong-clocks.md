@@ -8,7 +8,7 @@ Known from [the entry on expiry](../expiry.md), and shown by a model tester: a l
 
 ## What that left, and is fixed
 
-Each case failed in `ExpiryScenarioTest` before its fix. None was run on real processes before.
+Each case failed in `ExpiryScenarioTest` before its fix. A model tester showed the third on real processes, where it now passes; the others were not run there.
 
 | Case | Fix | Test |
 | --- | --- | --- |

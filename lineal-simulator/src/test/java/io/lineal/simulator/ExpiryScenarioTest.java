@@ -1,10 +1,14 @@
 package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.ClockReading;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
@@ -14,6 +18,7 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -210,6 +215,28 @@ class ExpiryScenarioTest extends ScriptedScenario {
     startAllNodesAhead();
 
     assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
+  }
+
+  @Test
+  void firstStartOnAnOlderLogWithAClockThatIsAheadDeletesNothing() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    Runnable useCurrentFormat = cluster.getLog(0).useFirstFormat();
+    insertExpiring(KEY, 100 * TTL_SECONDS);
+    runSeconds(600); // The checkpoints reach the end of the log.
+    cluster.getNodes(0).forEach(Node::crash);
+    cluster.getNodes(0).forEach(node -> clearDeletionLimit(node.getDisk()));
+    useCurrentFormat.run();
+    var _ = cluster.network.isolateSite(0);
+
+    restartNodes(cluster.getNodes(0), YEAR_MILLIS);
+    runSeconds(5);
+    cluster
+        .getNodes(0)
+        .forEach(node -> node.run(replica -> replica.handleCommand(new SiteCommand.Confirm())));
+    runSeconds(30);
+
+    assertThat(cluster.getNodes(0)).anyMatch(Node::isLeader);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
   }
 
   @Test
@@ -427,6 +454,17 @@ class ExpiryScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void entriesAgeAtTheRealRateOnAnUnconfirmedClock() {
+    startTwoSites(/* wrongSite= */ 0, YEAR_MILLIS);
+    insertExpiring(KEY, TTL_SECONDS);
+    runSeconds(30);
+    long firstMillis = appendEntry().createdMillis();
+    runSeconds(10);
+
+    assertThat(appendEntry().createdMillis() - firstMillis).isBetween(9_900L, 11_000L);
+  }
+
+  @Test
   void siteKeepsIgnoringItsClocksDuringACut() {
     cluster.timelines.expiryChecker.setStepTolerance(1000);
     cluster.getNodes(0).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
@@ -458,6 +496,17 @@ class ExpiryScenarioTest extends ScriptedScenario {
 
     assertThat(reply.status()).isEqualTo(Status.OK);
     assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+  }
+
+  /** The limit follows the samples of the cursor, each of which has an age and a vector. */
+  private static void clearDeletionLimit(SimulatedDisk disk) {
+    byte[] metadata = requireNonNull(disk.getMetadata()).clone();
+    ByteBuffer input = Progress.openCursorHistory(metadata).orElseThrow();
+    for (int sampleCount = input.getInt(); sampleCount > 0; sampleCount--) {
+      var _ = SequenceVector.read(input.position(input.position() + Long.BYTES));
+    }
+    input.putLong(ClockReading.UNKNOWN);
+    disk.setMetadata(metadata);
   }
 
   private void startAllNodesAhead() {

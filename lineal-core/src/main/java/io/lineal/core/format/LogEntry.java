@@ -14,7 +14,8 @@ import java.util.Arrays;
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry
  * @param createdMillis the median of the wall clocks (E4), by which the entry expires for feeds
- * @param deletionLimitMillis E6: the leader's deletion limit, or 0
+ * @param deletionLimitMillis E6: the leader's deletion limit, or 0; in an older format, {@code
+ *     createdMillis}
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
  * @param membership as of this entry
  */
@@ -60,11 +61,14 @@ public record LogEntry(
 
   public static LogEntry parse(byte[] bytes) {
     ByteBuffer input = Formats.open(bytes, MIN_FORMAT_VERSION, FORMAT_VERSION, "log entry");
+    long epoch = input.getLong();
+    long loggedBytes = input.getLong();
+    long createdMillis = input.getLong();
     return new LogEntry(
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        bytes[0] >= DELETION_LIMIT_FORMAT_VERSION ? input.getLong() : 0,
+        epoch,
+        loggedBytes,
+        createdMillis,
+        bytes[0] >= DELETION_LIMIT_FORMAT_VERSION ? input.getLong() : createdMillis,
         SequenceVector.read(input),
         Membership.read(input),
         bytes,

@@ -2,6 +2,7 @@ package io.lineal.core.role;
 
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.log.Lease;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Applier;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -89,7 +90,7 @@ public final class Recovery implements Role {
     }
     long nextPosition = applier.getSubmittedPosition() + 1;
     if (nextPosition > writer.getRecoveredPosition()) {
-      applier.afterSubmitted(this::becomeLeader);
+      applier.afterSubmitted(this::readDeletionLimit);
     } else {
       writer.read(
           nextPosition,
@@ -114,6 +115,28 @@ public final class Recovery implements Role {
           pushed != null && pushed.epoch() == logged.epoch() ? pushed : logged, () -> {});
     }
     applier.afterSubmitted(this::readNextEntries);
+  }
+
+  /** E6: a checkpoint of an older release has no limit, but the log's last entry has a time. */
+  private void readDeletionLimit() {
+    long position = writer.getRecoveredPosition();
+    if (closed
+        || position < writer.getFirstPosition()
+        || runtime.expiryClock().getStoredLimitMillis() != ClockReading.UNKNOWN) {
+      becomeLeader();
+      return;
+    }
+    writer.read(
+        position,
+        position,
+        /* maxBytes= */ 1,
+        entries -> {
+          runtime
+              .expiryClock()
+              .addStoredLimit(LogEntry.parse(entries.getFirst()).deletionLimitMillis());
+          becomeLeader();
+        },
+        this::handleReadFailure);
   }
 
   private void handleReadFailure(Exception cause) {
