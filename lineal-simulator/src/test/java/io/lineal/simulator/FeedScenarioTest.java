@@ -20,6 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** W1 and W4 to W7: where a position is valid, and what a watermark and an end promise. */
 class FeedScenarioTest extends ScriptedScenario {
@@ -232,6 +234,27 @@ class FeedScenarioTest extends ScriptedScenario {
 
     assertThat(slowRefusals).containsExactly(Status.OVERLOADED);
     assertThat(refusals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void feedSkipsOnceTheOriginsLogHasBeenUnreadableFor30Seconds(int site) {
+    FeedCursor behind = fetchPosition(site);
+    for (int writeCount = 0; writeCount < 10; writeCount++) {
+      awaitVersion(
+          write(0, KEY, Operation.UPDATE, encodeLargeField(1000), WriteRequest.AUTOMATIC_MASTER));
+    }
+    liveness.checkConvergence();
+    cluster.getLog(0).makeEntriesUnreadable();
+    pages.clear();
+
+    for (int pullCount = 0; pullCount < 35; pullCount++) {
+      pullPage(site, behind);
+      environment.loop.runFor(SECOND);
+    }
+
+    assertThat(pages.subList(0, 20)).noneMatch(ChangePage::skipped);
+    assertThat(pages.getLast().skipped()).isTrue();
   }
 
   private void sendCommand(int site, SiteCommand command) {

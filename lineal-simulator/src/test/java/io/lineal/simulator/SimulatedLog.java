@@ -44,6 +44,7 @@ final class SimulatedLog {
   private long trimPosition = 1;
   private boolean trimmingSuspended;
   private QueueSpace space = QueueSpace.AVAILABLE;
+  private long unreadablePosition;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
@@ -158,6 +159,11 @@ final class SimulatedLog {
 
   long getLastPosition() {
     return entries.size();
+  }
+
+  /** Fails every later read that starts at an entry which the log has now. */
+  void makeEntriesUnreadable() {
+    unreadablePosition = entries.size();
   }
 
   /** Ignores requests to trim until the returned action runs. */
@@ -400,7 +406,7 @@ final class SimulatedLog {
             }
             if (fromPosition < firstPosition) {
               onFailure.accept(new LogTrimmedException(fromPosition, firstPosition));
-            } else if (drawFailure(process)) {
+            } else if (fromPosition <= unreadablePosition || drawFailure(process)) {
               onFailure.accept(new IOException("read timed out"));
             } else {
               environment.count(Coverage.LOG_READ);

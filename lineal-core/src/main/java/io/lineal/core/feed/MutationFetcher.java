@@ -13,6 +13,7 @@ import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.OutageTimer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,6 +48,8 @@ final class MutationFetcher {
 
   /** A consumer usually continues where a read ended, which saves a search of the log. */
   private final SequencedMap<Long, LogReplay> replaysByNextSequence = new LinkedHashMap<>();
+
+  private final SequencedMap<Long, OutageTimer> outagesByFirstSequence = new LinkedHashMap<>();
 
   private long nextRequestId;
   private int logReadCount;
@@ -100,6 +103,7 @@ final class MutationFetcher {
         firstSequence,
         run -> {
           logReadCount--;
+          outagesByFirstSequence.remove(firstSequence);
           if (run != null) {
             keepReplay(run.endSequence(), replay);
           }
@@ -108,8 +112,18 @@ final class MutationFetcher {
         cause -> {
           LOGGER.debug("Replay for a feed failed at sequence {}", firstSequence, cause);
           logReadCount--;
-          callback.accept(Bytes.EMPTY);
+          callback.accept(addReadFailure(firstSequence) ? null : Bytes.EMPTY);
         });
+  }
+
+  /** Returns true once the log has been unreadable there for as long as an origin may be silent. */
+  private boolean addReadFailure(long firstSequence) {
+    OutageTimer outage =
+        outagesByFirstSequence.computeIfAbsent(firstSequence, _ -> new OutageTimer());
+    if (outagesByFirstSequence.size() > MAX_CONCURRENT_LOG_READS) {
+      outagesByFirstSequence.pollFirstEntry();
+    }
+    return outage.addFailure(runtime.getNanos()).toNanos() > MAX_SILENCE_NANOS;
   }
 
   private void keepReplay(long nextSequence, LogReplay replay) {
