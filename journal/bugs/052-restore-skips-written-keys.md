@@ -29,19 +29,22 @@ insert whose failed condition was ignored, because that is also what a repeated 
 
 A model tester of the first version found two faults. It lacked the master's refusal in step 3: a write that was forwarded over a slow link was ordered six seconds after the closing, and
 replaced a restored record. And it took any mutation for a client's, so a restore from a copy of the backup that had been interrupted before the closing opened a cluster that another restore kept
-closed. A restore now reopens only a cluster that it has closed itself, which it learns from a status request sent directly before its command, and notes. If it is killed between that command and
-the note, and a client has written in that same moment, the cluster stays closed. An owner in the stored phase would remove that window, but changes the format.
+closed. The second version reopened only a cluster that it had closed itself, which it learned from a status request directly before its command, and noted.
+If it was killed between that command and the note, and a client had written in that same moment, the cluster stayed closed. Noting the intention first only moves the window: `--resume` cannot tell whether the command was sent.
 
-A separate phase for "closed, but not yet checked" would let a refused cluster take another restore. It was not built: it changes the stored
-membership, and a cluster that clients write to is no target for a restore anyway.
+So the cluster now knows. The stored phase has a further value, `CLOSING`, in which no restore has written. A restore compares the cursors in that phase, and writes only once every site has logged `STARTED`.
+A mutation that any run sees while the phase is `CLOSING` is a client's, whoever closed the cluster, so the note needs no owner.
+
+A rebuild between the last check and the comparison raises a cursor, and so counts as a write. That is kept, because the rebuild hides whether a client wrote at that site; nothing is lost, and the message names both causes.
 
 ## Cost
 
-A cluster that was written to in the moment before it closed takes no further restore. The note has new lines; 0.2.0 refuses to resume it.
+A cluster that was written to in the moment before it closed takes no further restore. A restore takes one more round of all sites. The new phase is in version 5 of entries, checkpoints and messages. The note has new lines; 0.2.0 refuses to resume it.
 A restore that 0.2.0 began is resumed with unconditional writes, so the backup's keys are right, but nothing can show any more whether a
 client had added other keys before it closed. A resumed pass now loads each record at its master to compare it.
 
 ## Tests
 
 `RestoreFaultTest.refusesClusterThatAClientWritesToAndLeavesItOpen`, `RestoreUpgradeTest`,
+`RestoreFaultTest.resumeOpensAClusterThatAClientWroteToJustBeforeTheKilledRestoreClosedIt`,
 `RestoreScenarioTest.masterRefusesWriteThatAnOpenSiteForwardsAfterItsStartOfARestore`.

@@ -82,6 +82,9 @@ public final class Restore {
           new RestoreNote(
               point.getDirectory().getRestoreFile(generation), generation, client.awaitClusterId());
       RestorePhase phase = admin.fetchPhase();
+      if (!isWritten(note, phase)) {
+        admin.checkUndrained();
+      }
       // An attempt that has not closed the cluster has left nothing to continue.
       boolean isFirstPass = !resume || (phase == RestorePhase.NONE && note.isUnfinished());
       RestorePoint remainder = isFirstPass ? startRestore(note, phase) : resumeRestore(note, phase);
@@ -121,7 +124,7 @@ public final class Restore {
 
   private RestorePoint startRestore(RestoreNote note, RestorePhase phase)
       throws IOException, InterruptedException {
-    if (phase == RestorePhase.STARTED) {
+    if (phase.isClosed()) {
       throw new IOException(
           "a restore into the cluster has not finished; continue it with --resume, or restore into a new cluster");
     }
@@ -200,28 +203,29 @@ public final class Restore {
   /** Closes every site, and reopens them if a client has written since they were found empty. */
   private void closeCluster(RestoreNote note) throws IOException, InterruptedException {
     Optional<ClusterCursors> emptyCursors = note.findEmptyCursors();
-    if (emptyCursors.isPresent() && !note.hasSentStart() && !admin.sendStart()) {
-      note.recordStartSent();
+    if (emptyCursors.isPresent()) {
+      admin.closeCluster();
+      ClusterCursors ends = admin.fetchEnds();
+      // While the phase is CLOSING, no mutation up to those ends is a restore's.
+      RestoreAdmin.checkNotPassed(admin.fetchPhase(), RestorePhase.CLOSING);
+      if (!ends.isCoveredBy(emptyCursors.get())) {
+        note.recordRefusal();
+        throw reopenCluster();
+      }
+      note.recordClosed();
     }
     admin.startRestore();
-    if (emptyCursors.isEmpty()) {
-      return;
-    }
-    if (!admin.fetchEnds().isCoveredBy(emptyCursors.get())) {
-      if (!note.hasSentStart()) {
-        throw new IOException(
-            "another restore has closed the cluster and written to it; continue that one from its own directory");
-      }
-      note.recordRefusal();
-      throw reopenCluster();
-    }
-    note.recordClosed();
   }
 
+  /** A rebuild raises its site's cursor, which hides whether a client has written there. */
   private IOException reopenCluster() throws IOException, InterruptedException {
+    RestorePhase phase = admin.fetchPhase();
+    if (phase == RestorePhase.STARTED) {
+      RestoreAdmin.checkNotPassed(phase, RestorePhase.CLOSING);
+    }
     admin.finishRestore();
     return new IOException(
-        "a client wrote to the cluster before it was closed, so nothing was restored, and it is open again; restore into a new cluster");
+        "a client wrote to the cluster before it was closed, or a site was lost, so nothing was restored, and it is open again; restore into a new cluster");
   }
 
   /** Sends a restore's write that changes nothing. An open cluster checks it, and refuses it. */

@@ -11,6 +11,7 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.status.NodeStatus;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 /** Reads a cluster's {@code restore.generation}, and reads and advances its restore phase (W7). */
 record RestoreAdmin(Admin admin) {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration UNDRAIN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** All nodes agree on the generation. */
@@ -57,27 +59,16 @@ record RestoreAdmin(Admin admin) {
     }
   }
 
-  /**
-   * Orders the start once, and returns true if an earlier order had closed the cluster. Each node
-   * gets the status request directly before the command, so a pause of this process cannot make the
-   * answer stale.
-   */
-  boolean sendStart() throws IOException {
-    List<CompletableFuture<String>> statuses = new ArrayList<>();
-    for (int node : admin.getNodeIds()) {
-      statuses.add(admin.getNodeStatusAsync(node).exceptionally(_ -> ""));
-      var _ = admin.runCommandAsync(node, new StartRestore()); // startRestore repeats it.
-    }
-    List<RestorePhase> phases = new ArrayList<>();
-    for (CompletableFuture<String> status : statuses) {
-      if (!status.join().isEmpty()) {
-        NodeStatus.parseJson(status.join())
-            .streamReplicas()
-            .filter(ReplicaStatus::leader)
-            .forEach(leader -> phases.add(leader.siteCondition().restorePhase()));
+  /** A drained site takes no records. The news of an undrain takes a moment to arrive. */
+  void checkUndrained() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (fetchConditions().stream().anyMatch(SiteCondition::anyDrainOrdered)) {
+      if (System.nanoTime() - startNanos > UNDRAIN_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "a site of the cluster is drained; run `site undrain` for it, and then this command again");
       }
+      Thread.sleep(POLL_INTERVAL);
     }
-    return !phases.isEmpty() && !phases.contains(RestorePhase.NONE);
   }
 
   /** Returns the sites that were removed or taken over, and so can master no record. */
@@ -87,7 +78,12 @@ record RestoreAdmin(Admin admin) {
         .collect(Collectors.toSet());
   }
 
-  /** Returns once every site refuses all requests except the writes of a restore. */
+  /** Returns once every site refuses the requests of clients. */
+  void closeCluster() throws IOException, InterruptedException {
+    advancePhase(new CloseForRestore(), RestorePhase.CLOSING);
+  }
+
+  /** Returns once every site has logged that a restore may have written to the closed cluster. */
   void startRestore() throws IOException, InterruptedException {
     advancePhase(new StartRestore(), RestorePhase.STARTED);
   }
@@ -176,8 +172,12 @@ record RestoreAdmin(Admin admin) {
     long startNanos = System.nanoTime();
     while (true) {
       var _ = callAllNodes(node -> admin.runCommandAsync(node, command));
+      List<SiteCondition> conditions = fetchConditions();
+      for (SiteCondition condition : conditions) {
+        checkNotPassed(condition.restorePhase(), expected);
+      }
       long confirmedCount =
-          fetchConditions().stream()
+          conditions.stream()
               .filter(
                   condition ->
                       condition.restorePhase() == expected && condition.awaitedSites().isEmpty())
@@ -186,6 +186,16 @@ record RestoreAdmin(Admin admin) {
         return;
       }
       sleepUnlessExpired(startNanos, "not every site has logged " + command.toWords().getFirst());
+    }
+  }
+
+  /** Throws if {@code phase} is beyond the one that this restore has ordered. */
+  static void checkNotPassed(RestorePhase phase, RestorePhase ordered) throws IOException {
+    if (phase.compareTo(ordered) > 0) {
+      throw new IOException(
+          phase == RestorePhase.FINISHED
+              ? "another restore has opened the cluster"
+              : "another restore has closed the cluster and written to it; continue that one from its own directory");
     }
   }
 

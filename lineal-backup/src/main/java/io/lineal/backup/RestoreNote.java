@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cluster ID, restored to POINT, position DIGEST   starts each pass
  * closing at CURSORS                               first pass: the cluster was empty at CURSORS
- * start sent                                       first pass: no other restore had closed it
  * closed | refused                                 first pass: whether it stayed empty until closed
  * applied increment N, position DIGEST             ends a pass that keeps the cluster closed
  * opening                                          every site has the records of the last pass
@@ -32,7 +31,6 @@ final class RestoreNote {
   private static final String PASS_PREFIX = "cluster ";
   private static final String POSITION_SEPARATOR = ", position ";
   private static final String CLOSING_PREFIX = "closing at ";
-  private static final String START_SENT_LINE = "start sent";
   private static final String CLOSED_LINE = "closed";
   private static final String REFUSED_LINE = "refused";
   private static final String APPLIED_PREFIX = "applied increment ";
@@ -88,10 +86,6 @@ final class RestoreNote {
     writeLines(List.of(describePass(point), CLOSING_PREFIX + emptyCursors.encode()));
   }
 
-  void recordStartSent() throws IOException {
-    appendLine(START_SENT_LINE);
-  }
-
   void recordClosed() throws IOException {
     appendLine(CLOSED_LINE);
   }
@@ -127,11 +121,6 @@ final class RestoreNote {
         .filter(line -> line.startsWith(CLOSING_PREFIX) && !lines.contains(CLOSED_LINE))
         .findFirst()
         .map(line -> ClusterCursors.parse(line.substring(CLOSING_PREFIX.length())));
-  }
-
-  /** Returns true if it was this restore that closed the cluster. */
-  boolean hasSentStart() {
-    return lines.contains(START_SENT_LINE);
   }
 
   boolean isRefused() {

@@ -20,6 +20,8 @@ public sealed interface SiteCommand {
   record Rebuild() implements SiteCommand {}
 
   /** W7: makes all sites refuse every request except the writes of a restore. */
+  record CloseForRestore() implements SiteCommand {}
+
   record StartRestore() implements SiteCommand {}
 
   record FinishRestore() implements SiteCommand {}

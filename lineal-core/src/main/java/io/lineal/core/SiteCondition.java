@@ -16,6 +16,7 @@ import java.util.List;
  * @param awaitedSites the other sites without which the state does not advance
  * @param lostRanges the writes that this site's rebuilds may have lost
  * @param drainOrdered true if the site is drained or draining, which {@code RESTORING} hides
+ * @param anyDrainOrdered true if that holds for any active site, which prevents a restore
  * @param activeSites the sites that have joined and take part, this one included
  * @param inactiveSites the former sites
  */
@@ -27,6 +28,7 @@ public record SiteCondition(
     List<LostRange> lostRanges,
     RestorePhase restorePhase,
     boolean drainOrdered,
+    boolean anyDrainOrdered,
     List<Integer> activeSites,
     List<Integer> inactiveSites,
     TakeoverCondition takeover) {
@@ -40,6 +42,7 @@ public record SiteCondition(
           List.of(),
           List.of(),
           RestorePhase.NONE,
+          false,
           false,
           List.of(),
           List.of(),
@@ -92,13 +95,14 @@ public record SiteCondition(
             .toList(),
         membership.getRestorePhase(),
         member.isDrainOrdered(),
+        membership.members().stream().anyMatch(each -> each.isActive() && each.isDrainOrdered()),
         membership.getActiveSites(SiteSet.EMPTY).toList(),
         membership.getInactiveSites().toList(),
         TakeoverCondition.UNKNOWN);
   }
 
   private static State getServingState(Membership membership, Member member) {
-    if (membership.getRestorePhase() == RestorePhase.STARTED) {
+    if (membership.getRestorePhase().isClosed()) {
       return State.RESTORING;
     }
     if (member.isLeaving()) {
@@ -116,6 +120,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
+        anyDrainOrdered,
         activeSites,
         inactiveSites,
         takeover);
@@ -130,6 +135,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
+        anyDrainOrdered,
         activeSites,
         inactiveSites,
         takeover);
@@ -144,6 +150,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
+        anyDrainOrdered,
         activeSites,
         inactiveSites,
         newTakeover);

@@ -21,6 +21,7 @@ import io.lineal.protocol.admin.MembershipCommand;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
+import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
@@ -132,6 +133,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       case RebuildSite _ -> replicas.submitCommand(new SiteCommand.Rebuild());
       case RemoveSite _ -> replicas.submitCommand(new SiteCommand.Remove());
       case AddSite(int siteId) -> replicas.submitCommand(new SiteCommand.Add(siteId));
+      case CloseForRestore _ -> replicas.submitCommand(new SiteCommand.CloseForRestore());
       case StartRestore _ -> replicas.submitCommand(new SiteCommand.StartRestore());
       case FinishRestore _ -> replicas.submitCommand(new SiteCommand.FinishRestore());
       case SetPrefix(String prefix, String siteName) ->

@@ -44,6 +44,24 @@ class RestoreScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void closingClusterRefusesWritesAndAwaitsEverySiteInTheNextPhase() {
+    sendCommand(0, new SiteCommand.CloseForRestore());
+    assertThat(listPhases()).containsOnly(RestorePhase.CLOSING);
+    List<Status> statuses = new ArrayList<>();
+    submitUpdate(2, KEY, reply -> statuses.add(reply.status()));
+    Runnable heal = cluster.network.isolateSite(2);
+
+    sendCommand(0, new SiteCommand.StartRestore());
+
+    assertThat(statuses).containsExactly(Status.RESTORING);
+    assertThat(getCondition(0).awaitedSites()).containsExactly(2);
+    heal.run();
+    sendCommand(1, new SiteCommand.CloseForRestore());
+    waitUntil(() -> getCondition(0).awaitedSites().isEmpty());
+    assertThat(listPhases()).containsOnly(RestorePhase.STARTED);
+  }
+
+  @Test
   void closedSiteAwaitsTheSiteThatLacksAMutation() {
     cluster.network.stallStreams(0, 2, 3 * SECOND);
     awaitVersion(update(0, KEY, "late"));

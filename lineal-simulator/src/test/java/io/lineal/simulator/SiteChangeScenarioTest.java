@@ -260,7 +260,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void emptySiteThatReachesOnlyTheRemovedSiteDoesNotServe() {
+  void emptySiteDoesNotLearnTheMembersFromTheRemovedSite() {
     cluster.siteChanger.removeSite(2);
     liveness.checkSitesServing();
     cluster.operator.drain(1);
@@ -276,6 +276,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
     environment.loop.runFor(TIMEOUT);
 
     assertThat(getState(0)).isEqualTo(State.JOINING);
+    assertThat(cluster.timelines.getMembership(0).getMember(1).isKnown()).isFalse();
     heal.run();
     rebuildSiteZero();
     liveness.checkConvergence();

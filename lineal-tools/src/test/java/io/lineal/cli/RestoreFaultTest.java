@@ -20,6 +20,7 @@ import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
@@ -82,6 +83,7 @@ final class RestoreFaultTest {
     try (LocalCluster target = LocalCluster.start(TARGET_OPTIONS);
         LinealClient west = connectClient(target, WEST);
         LinealClient east = connectClient(target, EAST)) {
+      checkRefusalOfDrainedSite(target, west, backup);
       failBeforeClosing(west, backup);
       setPassword(east, "user", "from client");
       runAt(target, "restore", backup, "--resume").assertFailure(1, "the cluster has records");
@@ -91,13 +93,41 @@ final class RestoreFaultTest {
       // The write is at the other site only, and follows the last check of the open cluster.
       target.getWan().setRoundTrip(WEST, EAST, Duration.ofMillis(400));
       LinealClient racing =
-          runBeforeCommand(west, new StartRestore(), () -> setPassword(east, "user", "late"));
+          runBeforeCommand(west, new CloseForRestore(), () -> setPassword(east, "user", "late"));
       assertThatThrownBy(() -> restore(racing, backup, /* resume= */ true))
           .hasMessageContaining("a client wrote to the cluster");
 
       assertThat(runAt(target, "get", "user", "--consistency", "latest").assertSuccess().output())
           .contains("late");
       runAt(target, "restore", backup, "--resume").assertFailure(1, "a client wrote");
+    }
+  }
+
+  @Test
+  void resumeOpensAClusterThatAClientWroteToJustBeforeTheKilledRestoreClosedIt() throws Exception {
+    Path backup = directory.resolve("backup");
+    runAt(source, "backup", backup).assertSuccess();
+    try (LocalCluster target = LocalCluster.start(TARGET_OPTIONS.withSiteCount(1));
+        LinealClient client = connectClient(target, WEST)) {
+      Admin admin = client.getAdmin();
+      LinealClient killed =
+          runBeforeCommand(
+              client,
+              new CloseForRestore(),
+              () -> {
+                write(client, "user", Write.replace(Map.of("password", "late")));
+                admin.runCommandAsync(admin.getNodeIds().getFirst(), new CloseForRestore()).join();
+                throw new CancellationException();
+              });
+      assertThatThrownBy(() -> restore(killed, backup, /* resume= */ false))
+          .isInstanceOf(CancellationException.class);
+      await()
+          .atMost(LocalCluster.START_TIMEOUT)
+          .until(() -> runAt(target, "get", "user").errors().contains("has not finished"));
+
+      runAt(target, "restore", backup, "--resume").assertFailure(1, "a client wrote");
+
+      assertThat(runAt(target, "get", "user").assertSuccess().output()).contains("late");
     }
   }
 
@@ -207,7 +237,7 @@ final class RestoreFaultTest {
     LinealClient failing =
         runBeforeCommand(
             client,
-            new StartRestore(),
+            new CloseForRestore(),
             () -> {
               throw new CancellationException();
             });
@@ -229,6 +259,24 @@ final class RestoreFaultTest {
                 runAt(cluster, "site", "status", "--site", "us-east")
                     .output()
                     .contains("2 " + expectedState));
+  }
+
+  private static void checkRefusalOfDrainedSite(
+      LocalCluster target, LinealClient west, Path backup) {
+    runAt(target, "site", "drain", "--site", "us-east").assertSuccess();
+
+    runAt(target, "restore", backup).assertFailure(1, "is drained");
+
+    assertThat(west.get(Key.of("user"), ReadOptions.LATEST).isPresent()).isFalse();
+    runAt(target, "site", "undrain", "--site", "us-east").assertSuccess();
+    Admin admin = west.getAdmin();
+    await()
+        .atMost(LocalCluster.START_TIMEOUT)
+        .until(
+            () ->
+                NodeStatus.parseJson(admin.getNodeStatusAsync(admin.getLeader(0)).join())
+                    .streamReplicas()
+                    .noneMatch(replica -> replica.siteCondition().anyDrainOrdered()));
   }
 
   private void healSource() {

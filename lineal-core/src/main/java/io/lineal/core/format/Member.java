@@ -24,7 +24,6 @@ public record Member(
   private static final int INCARNATION_SHIFT = 48;
   private static final Phase[] PHASES = Phase.values();
   private static final Drain[] DRAINS = Drain.values();
-  private static final RestorePhase[] RESTORE_PHASES = RestorePhase.values();
 
   /** The drain and the restore phase share the byte that was a boolean in format version 2. */
   private static final int DRAIN_BITS = 4;
@@ -79,7 +78,7 @@ public record Member(
         revision,
         PHASES[phaseAndFlag & ~TAKEOVER_FLAG],
         DRAINS[states & ((1 << DRAIN_BITS) - 1)],
-        RESTORE_PHASES[states >> DRAIN_BITS],
+        RestorePhase.fromCode(states >> DRAIN_BITS),
         (phaseAndFlag & TAKEOVER_FLAG) == 0 ? TakeoverState.NONE : TakeoverState.read(input));
   }
 
@@ -88,7 +87,7 @@ public record Member(
     output.putInt(incarnation).putLong(logId).putInt(revision);
     boolean hasTakeover = !takeover.equals(TakeoverState.NONE);
     output.putByte(phase.ordinal() | (hasTakeover ? TAKEOVER_FLAG : 0));
-    output.putByte(restorePhase.ordinal() << DRAIN_BITS | drain.ordinal());
+    output.putByte(restorePhase.getCode() << DRAIN_BITS | drain.ordinal());
     if (hasTakeover) {
       takeover.write(output);
     }

@@ -128,8 +128,11 @@ final class MembershipExchange {
    */
   private boolean mayJoin(SiteStatus status) {
     Long expiryNanos = admissionExpiryNanos.get(status.site());
-    return membership.getPending().clusterId() == 0
-        || (expiryNanos != null && !runtime.hasReached(expiryNanos))
+    if (membership.getPending().clusterId() == 0) {
+      // The membership of a removed site lacks the sites that were added later.
+      return status.membership().getMember(status.site()).isActive();
+    }
+    return (expiryNanos != null && !runtime.hasReached(expiryNanos))
         || status.membership().clusterId() != 0;
   }
 
@@ -204,9 +207,10 @@ final class MembershipExchange {
     switch (command) {
       case SiteCommand.Drain _ -> setDrain(Member.Drain.STARTED);
       case SiteCommand.Undrain _ -> setDrain(Member.Drain.NONE);
-      case SiteCommand.StartRestore _ -> advanceRestore(RestorePhase.NONE, RestorePhase.STARTED);
-      case SiteCommand.FinishRestore _ ->
-          advanceRestore(RestorePhase.STARTED, RestorePhase.FINISHED);
+      case SiteCommand.CloseForRestore _ -> advanceRestore(RestorePhase.CLOSING);
+      case SiteCommand.StartRestore _ -> advanceRestore(RestorePhase.STARTED);
+      case SiteCommand.FinishRestore _ when membership.getPending().getRestorePhase().isClosed() ->
+          advanceRestore(RestorePhase.FINISHED);
       case SiteCommand.Rebuild _ when isLost() -> startRebuild();
       case SiteCommand.Add(int site) ->
           admissionExpiryNanos.put(site, runtime.getNanos() + SiteCommand.Add.VALIDITY.toNanos());
@@ -225,9 +229,9 @@ final class MembershipExchange {
     }
   }
 
-  private void advanceRestore(RestorePhase expected, RestorePhase next) {
+  private void advanceRestore(RestorePhase next) {
     if (membership.getOwnMember().isServing()
-        && membership.getPending().getRestorePhase() == expected) {
+        && membership.getPending().getRestorePhase().compareTo(next) < 0) {
       membership.setOwnMember(membership.getOwnMember().withRestorePhase(next));
     }
   }
@@ -241,9 +245,13 @@ final class MembershipExchange {
     }
   }
 
-  /** W7: returns true if {@code site} is still open, or lacks a mutation that this site has. */
+  /**
+   * W7: returns true if {@code site} is in an earlier phase, or lacks a mutation that this site
+   * has.
+   */
   private boolean delaysRestore(RemoteSite site) {
-    return site.getMember().restorePhase() == RestorePhase.NONE
+    return site.getMember().restorePhase().compareTo(membership.getCommitted().getRestorePhase())
+            < 0
         || !site.getStatus().cursor().covers(replica.state().getProgress().cursor());
   }
 
@@ -264,7 +272,7 @@ final class MembershipExchange {
       case RESTORING -> condition.withProgress(0, listSites(this::delaysRestore));
       case SERVING ->
           condition.withProgress(
-              0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.STARTED));
+              0, listSites(site -> site.getMembership().getRestorePhase().isClosed()));
       default -> condition;
     };
   }

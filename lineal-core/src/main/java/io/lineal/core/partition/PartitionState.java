@@ -9,7 +9,6 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
@@ -458,7 +457,7 @@ public final class PartitionState {
     serving = getMembership().getMember(runtime.getSite()).isServing();
     masteredSites = findInheritedSites().with(runtime.getSite());
     servingAllKeys = serving && complete;
-    restoring = getMembership().getRestorePhase() == RestorePhase.STARTED;
+    restoring = getMembership().getRestorePhase().isClosed();
     records.setInsertTable(getMembership().insertTable());
     fenceTimer.update(getMembership());
     lostRecords.update(progress);

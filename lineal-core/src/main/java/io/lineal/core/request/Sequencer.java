@@ -3,7 +3,6 @@ package io.lineal.core.request;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.HotKeyLimiter;
@@ -335,7 +334,7 @@ final class Sequencer {
   }
 
   private boolean isRestoring() {
-    return replication.getMembership().getPending().getRestorePhase() == RestorePhase.STARTED;
+    return replication.getMembership().getPending().getRestorePhase().isClosed();
   }
 
   private boolean canMoveTo(int site) {

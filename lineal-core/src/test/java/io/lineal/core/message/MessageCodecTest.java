@@ -36,6 +36,11 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
+  /** A further phase would change the samples, and so their checksum. */
+  private static final RestorePhase[] SAMPLED_RESTORE_PHASES = {
+    RestorePhase.NONE, RestorePhase.STARTED, RestorePhase.FINISHED
+  };
+
   private final Random random = new Random();
 
   @Property(seed = "1", tries = 100)
@@ -239,7 +244,7 @@ class MessageCodecTest {
                         random.nextInt(),
                         drawElement(Member.Phase.values()),
                         drawElement(Member.Drain.values()),
-                        drawElement(RestorePhase.values()),
+                        drawElement(SAMPLED_RESTORE_PHASES),
                         new TakeoverState(
                             drawSiteSet(), drawLong(), drawLostRanges(), drawLong(), drawSite())))
             .limit(3)

@@ -13,6 +13,7 @@ import io.lineal.protocol.admin.MembershipCommand.SetClusterId;
 import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.CheckTakeover;
+import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
@@ -81,6 +82,7 @@ final class CommandWords {
           case AddSite.NAME -> new AddSite(readSiteId());
           case CheckTakeover.NAME -> new CheckTakeover(readRemainingWords());
           case TakeOverSites.NAME -> new TakeOverSites(readRemainingWords());
+          case CloseForRestore.NAME -> new CloseForRestore();
           case StartRestore.NAME -> new StartRestore();
           case FinishRestore.NAME -> new FinishRestore();
           case SetPrefix.NAME -> new SetPrefix(readWord(), readWord());

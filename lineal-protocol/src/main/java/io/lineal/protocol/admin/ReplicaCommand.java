@@ -91,6 +91,15 @@ public sealed interface ReplicaCommand extends AdminCommand {
     }
   }
 
+  record CloseForRestore() implements ReplicaCommand {
+    static final String NAME = "close-for-restore";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
   record StartRestore() implements ReplicaCommand {
     static final String NAME = "start-restore";
 

@@ -27,6 +27,7 @@ class AdminCommandTest {
           "drain-site",
           "undrain-site",
           "confirm-site",
+          "close-for-restore",
           "check-takeover west east",
           "rebuild-site",
           "remove-site",
