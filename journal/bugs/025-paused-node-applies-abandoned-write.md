@@ -1,6 +1,6 @@
 # 25. A paused node applies writes whose clients have left
 
-State: fixed
+State: partly fixed
 
 The journal had described it, and a model tester showed it on real processes.
 
@@ -44,6 +44,14 @@ The kernel's `tcpi_last_data_recv` is the age of the newest byte, and the oldest
 A request that is delayed before it reaches the host: in the sender's buffer during a cut, in a proxy, or in a hypervisor that holds packets and delivers them more than 150 ms after a resume.
 No fix is possible in the server. An HTTP or Redis request carries no time, so a request that was delayed by 15 s has the same bytes, at the same moment, as one that
 was sent 15 s later, and that one must be applied. A version condition closes the gap. For a request that the client sends again, see [bug 87](087-redis-resend-and-incr-on-hash.md).
+
+The same holds for a client's own queue, if it sends faster than the node runs its commands. The tests `RequestDeadlineTest.redisWriteThatTheNetworkDelaysOverwritesNoLaterOne` and `httpWriteThatTheNetworkDelaysOverwritesNoLaterOne` are expected to fail.
+
+## A write that waited in its sender's buffer
+
+A model tester suspected this from reading. While the node does not read, the receive buffer fills, and further writes wait at the sender. Afterwards a short read counted as proof of an empty backlog, so those writes got a new 2 s.
+The node caused that wait, so it can charge it. After a suspension of over 1 s, `ArrivalTracker` keeps the old bound until a whole poll finds no input, or for 1 s at most, so that a busy connection recovers.
+Writes that are really new in that second are charged too. `ArrivalTrackerTest` tests the rule; the case was not run on real processes. A sender with more than the node refuses in that second, or many short suspensions, falls under the section above.
 
 ## A socket that is never emptied
 

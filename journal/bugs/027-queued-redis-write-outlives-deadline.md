@@ -34,6 +34,19 @@ A write that cannot start within 2 s is refused, where it used to be late. That 
 one key. To lessen it, a connection now runs 1,024 commands at once instead of 128. Reads stay at 128, because their replies can be large.
 With two sites on a busy machine, a pipeline of 20,000 inserts ended in 1.8 s without an error. Of 100,000, 23,759 were acknowledged, 691 were unknown, and the rest were refused.
 
+## Why a long pipeline is not served in full
+
+Take two clients that send the same 100,000 writes and read every reply. One waits for all of them. The other, as Lettuce or ioredis with a command timeout does, gives up on the last write after 3 s without closing,
+and its user then changes that key through another process. At 5 s the node has the same connection in both cases. It must apply the write in the first and refuse it in the second, so no rule on a connection's progress is safe.
+These were considered, and none was built:
+
+- A small receive buffer. The writes would wait at the sender, where the node cannot see their age. That hides the bug.
+- A late write on the condition that its key is new, or has the version that it had at the arrival. A later `DEL` of an absent key, such as a logout, changes no version, so the late write would undo it.
+- A table at each master of when each key was last named by any write, with or without effect. That is safe, but it costs memory for every write of the whole wait, and needs a new condition in the protocols,
+  and rules for failovers and moves. A `LATEST` read after a timeout would also no longer settle a write's outcome.
+
+So the refusals stay. They are definite, and the refused writes can be sent again.
+
 ## Test
 
 `RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `refusesAWriteThatWaitedInTheSocket`, `pipelinedReadsTimeOutTogether`, `readThatWaitedBehindWritesIsServed` and `waitingReadsOfAKeyShareOneReadUpToTheNextWrite`.

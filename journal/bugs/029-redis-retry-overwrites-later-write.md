@@ -1,6 +1,6 @@
 # 29. A stock client's retry of TRYAGAIN overwrites its later write
 
-State: fixed
+State: partly fixed
 
 The journal had described it, and a model tester showed it with ioredis.
 
@@ -31,6 +31,10 @@ A client that changes its connection while a write is outstanding. Suppose it ha
 A redirect of write 2 comes after write 3, and forwarding races with it. The new leader cannot tell that both come from one client. Only failing every write that
 reaches a former leader would prevent it, and then each planned handover would fail requests. Order is promised within one connection, and the manual says to wait for the reply.
 A client that delays its retry for over a minute is not recognized either.
+
+Nor could the old leader's knowledge help, if it told the new one which commands it had redirected. In one history, a client sends write 2, gets `MOVED` late, and has sent write 3 meanwhile. In another, write 3 comes from a second client.
+Both nodes see the same bytes at the same times, because connections to two nodes share no identity. The first history needs write 2 refused, and the second needs it applied, or a handover fails a request.
+`RedisRetryTest.redirectedWriteOverwritesNoLaterOneOfItsClient` is expected to fail.
 
 ## Cost
 

@@ -20,6 +20,6 @@ Refusing every repeat for a while would need a client identity that outlives a c
 
 What a server can do is not to break connections with applied commands unanswered. These causes are gone: a planned restart ([bug 35](035-restart-cuts-busy-redis-connection.md)) and a large
 pipeline ([bug 36](036-large-redis-pipeline-deadlocks.md)). Commands that are still queued at a reset no longer run ([bug 27](027-queued-redis-write-outlives-deadline.md)).
-A crash of the node and a failure of the network remain. `RECORD.SET ... IFVERSION` is safe against both, as is a client whose resends are turned off.
+A crash of the node, a failure of the network, and a client that is blocked for over 4 s during a stop remain. `RECORD.SET ... IFVERSION` is safe against both, as is a client whose resends are turned off.
 
 Test, expected to fail: `RedisRetryTest.appliesAResendAfterALostConnectionOnce`.

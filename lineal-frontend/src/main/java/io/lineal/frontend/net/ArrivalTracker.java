@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.util.AttributeKey;
+import java.time.Duration;
 import java.util.Objects;
 
 /**
@@ -22,6 +23,12 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Long> EARLIEST_NANOS =
       AttributeKey.valueOf(ArrivalTracker.class, "earliestNanos");
 
+  /** After a longer suspension, the sender may hold input for which the socket had no room. */
+  private static final long MIN_LONG_SUSPENSION_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Ends the wait for that input on a connection whose sender never pauses. */
+  private static final long MAX_CATCH_UP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final BacklogBound backlogBound = new BacklogBound();
   private long earliestNanos;
   private long readNanos = DeadlineClock.SYSTEM.getNanos();
@@ -31,6 +38,8 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   private boolean isLastReadShort;
 
   private boolean suspended;
+  private long suspensionStartNanos = readNanos;
+  private long catchUpEndNanos = readNanos;
   private boolean hasBacklog;
   private long backlogStartNanos;
 
@@ -70,9 +79,11 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     updateEarliestTime();
     readCount++;
     readNanos = DeadlineClock.SYSTEM.getNanos();
-    isLastReadShort = message instanceof ByteBuf input && input.isWritable();
+    isLastReadShort = message instanceof ByteBuf input && input.isWritable() && !isCatchingUp();
     if (message instanceof ByteBuf input) {
-      earliestNanos = backlogBound.raiseEarliestTime(earliestNanos);
+      if (!isCatchingUp()) {
+        earliestNanos = backlogBound.raiseEarliestTime(earliestNanos);
+      }
       backlogBound.countBytes(input.readableBytes());
     }
     if (message instanceof Channel connection) {
@@ -88,7 +99,8 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
           context.channel().config().getRecvByteBufAllocator();
       suspended = !context.channel().config().isAutoRead();
       boolean isEmptied =
-          isLastReadShort || (!suspended && readCount < allocator.maxMessagesPerRead());
+          isLastReadShort
+              || (!suspended && !isCatchingUp() && readCount < allocator.maxMessagesPerRead());
       if (isEmptied) {
         setBacklog(false);
       }
@@ -121,7 +133,17 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
       updateEarliestTime();
       suspended = newSuspended;
       setBacklog(true);
+      if (suspended) {
+        suspensionStartNanos = readRequestedNanos;
+      } else if (readRequestedNanos - suspensionStartNanos > MIN_LONG_SUSPENSION_NANOS) {
+        catchUpEndNanos = readRequestedNanos + MAX_CATCH_UP_NANOS;
+      }
     }
+  }
+
+  /** Returns true while an empty socket does not show that the sender's buffer is empty too. */
+  private boolean isCatchingUp() {
+    return readNanos - catchUpEndNanos < 0;
   }
 
   /** Returns true if the socket may hold input that an earlier read loop left there. */
@@ -160,6 +182,7 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     }
     hasBacklog &= PollClock.getNanos() - readRequestedNanos <= 0;
     if (!hasBacklog) {
+      catchUpEndNanos = readNanos;
       advanceEarliestTime();
     }
   }

@@ -117,6 +117,23 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return excessChange == 0 || sharedUsage.addAndGet(excessChange) <= limits.sharedBytes();
   }
 
+  /**
+   * Accounts for a result, unless it exceeds the budget. A connection that holds an eighth of that
+   * leaves the last eighth to the others.
+   */
+  boolean tryChargeResult(long bytes) {
+    long reservedBytes = limits.sharedBytes() / 8;
+    if (heldBytes.get() > Math.max(reservedBytes, ALLOWANCE_BYTES)
+        && sharedUsage.get() + bytes > limits.sharedBytes() - reservedBytes) {
+      return false;
+    }
+    boolean isCharged = charge(bytes);
+    if (!isCharged) {
+      release(bytes);
+    }
+    return isCharged;
+  }
+
   /** Returns true if this connection draws on the shared budget, and half of that is in use. */
   boolean isBudgetLow() {
     return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;

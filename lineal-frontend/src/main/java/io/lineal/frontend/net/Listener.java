@@ -44,6 +44,12 @@ public final class Listener implements AutoCloseable {
   /** A close resets the connection if a request is on its way, which can discard the last reply. */
   private static final Duration CLOSE_DELAY = Duration.ofMillis(500);
 
+  /** Replaces that for a client that may send again before it reads, and resends after a reset. */
+  private static final Duration LATE_READER_CLOSE_DELAY = Duration.ofSeconds(4);
+
+  /** The end of a drain uses the short delay for all, so that the process can exit in time. */
+  private static final Duration FINAL_DRAIN_PERIOD = Duration.ofSeconds(2);
+
   private final ConnectionLimits limits;
   private final @Nullable NodeTls tls;
   private final OverflowConnections overflow;
@@ -137,18 +143,22 @@ public final class Listener implements AutoCloseable {
     while (listeners.stream().anyMatch(listener -> listener.getConnectionCount() > 0)
         && System.nanoTime() - startNanos < timeout.toNanos()) {
       boolean includesBusy = System.nanoTime() - startNanos > gracePeriod.toNanos();
+      boolean isFinal =
+          System.nanoTime() - startNanos > timeout.minus(FINAL_DRAIN_PERIOD).toNanos();
       for (Listener listener : listeners) {
         for (Channel channel : listener.connections) {
-          channel.eventLoop().execute(() -> drainConnection(channel, includesBusy));
+          channel.eventLoop().execute(() -> drainConnection(channel, includesBusy, isFinal));
         }
       }
       Thread.sleep(IDLE_POLL_MILLIS);
     }
   }
 
-  private static void drainConnection(Channel channel, boolean includesBusy) {
+  private static void drainConnection(Channel channel, boolean includesBusy, boolean isFinal) {
+    PipeliningHandler<?, ?> handler = channel.pipeline().get(PipeliningHandler.class);
+    boolean awaitsReader = !isFinal && handler != null && handler.readsRepliesLate();
     ConnectionGuard guard = channel.pipeline().get(ConnectionGuard.class);
-    if (guard == null || guard.isIdleFor(CLOSE_DELAY)) {
+    if (guard == null || guard.isIdleFor(awaitsReader ? LATE_READER_CLOSE_DELAY : CLOSE_DELAY)) {
       var _ = channel.close();
     } else if (includesBusy || guard.isIdle()) {
       channel.pipeline().fireUserEventTriggered(new ConnectionGuard.Drain());

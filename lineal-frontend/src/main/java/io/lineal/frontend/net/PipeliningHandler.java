@@ -55,6 +55,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private final ConnectionGuard guard;
   private final ReadAhead readAhead;
   private final int windowSize;
+  private final boolean readsRepliesLate;
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Queue<Exchange> running = new ArrayDeque<>();
   private long startedCount;
@@ -70,6 +71,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     this.readAhead = new ReadAhead(guard, readsRepliesLate);
     this.guard = guard;
     this.windowSize = windowSize;
+    this.readsRepliesLate = readsRepliesLate;
+  }
+
+  final boolean readsRepliesLate() {
+    return readsRepliesLate;
   }
 
   /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */

@@ -46,13 +46,18 @@ final class ReadAhead {
     return shedding;
   }
 
-  /** Runs {@code onStall} if requests wait, and the client reads nothing for a while. */
+  /** Runs {@code onStall} if requests wait, and the channel is not writable for a while. */
   void updateState(Channel channel, boolean hasWaitingRequests, Runnable onStall) {
     shedding &= hasWaitingRequests;
     if (stallTimer == null && hasWaitingRequests && isBlocked(channel)) {
+      long unsentBytes = channel.bytesBeforeWritable();
       Runnable task =
           () -> {
-            stalled = true;
+            // A slow reader can need longer than this to make the channel writable.
+            stalled = channel.bytesBeforeWritable() >= unsentBytes;
+            if (!stalled) {
+              stallTimer = null;
+            }
             onStall.run();
           };
       stallTimer = channel.eventLoop().schedule(task, STALL_NANOS, NANOSECONDS);

@@ -25,8 +25,7 @@ public final class ResultBudget {
     if (released) {
       return;
     }
-    if (!guard.charge(bytes)) {
-      guard.release(bytes);
+    if (!guard.tryChargeResult(bytes)) {
       throw new RefusedException(Status.OVERLOADED, guard.describeBudget());
     }
     reservedBytes += bytes;

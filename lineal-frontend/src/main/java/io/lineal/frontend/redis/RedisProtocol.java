@@ -7,6 +7,7 @@ import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.net.RemoteInputNotifier;
 import io.lineal.security.Authenticator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -17,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * docs/redis.md describes it.
  */
 public final class RedisProtocol implements Listener.Protocol {
+  /**
+   * The kernel takes more output only once a third of this has been sent. With its default of
+   * megabytes, a client that reads steadily but slowly would look stalled.
+   */
+  private static final int SEND_BUFFER_BYTES = 128 << 10;
+
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final NodeView view;
@@ -50,6 +57,7 @@ public final class RedisProtocol implements Listener.Protocol {
 
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
+    pipeline.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     RemoteInputNotifier.addToChannel(pipeline.channel(), view::recordClientInput);
     ConnectionState state =
         new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);

@@ -204,6 +204,24 @@ final class ConnectionLimitsTest {
     }
   }
 
+  /**
+   * The replies of the first connection wait behind its write, and would take 93% of the budget.
+   */
+  @Test
+  void largeReadsOfOneConnectionLeaveRoomForThoseOfAnother() throws IOException {
+    try (TestNode node = startNode(8, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket large = connectToRedis(node);
+        TestSocket other = connectToRedis(node)) {
+      node.getSite().update("b", Map.of("_string", "x".repeat(100_000)));
+      CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+      large.send("HSET a x 1\r\nMGET" + " b".repeat(39) + "\r\n");
+      await().until(() -> gate.getNumberOfDependents() > 0);
+
+      await().during(Duration.ofMillis(300)).until(() -> other.call("EXISTS b b b b").equals(":4"));
+      gate.complete(true);
+    }
+  }
+
   /** The request has 400 KB, and its failures would have 1.8 MB. */
   @Test
   void chargesTheFailuresOfAMultiGetToTheBudget() throws IOException {

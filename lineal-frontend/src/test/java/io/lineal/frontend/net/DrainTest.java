@@ -103,6 +103,21 @@ final class DrainTest {
     }
   }
 
+  /** A command that reaches a closed socket causes a reset, which can discard unread replies. */
+  @Test
+  void leavesABusyRedisClientFourSecondsToReadItsLastReply() throws Exception {
+    try (TestNode node = new TestNode();
+        TestSocket socket = new TestSocket(node.getConfig(0).respPort())) {
+      long startNanos = System.nanoTime();
+      assertThat(socket.call("PING")).isEqualTo("+PONG");
+
+      node.getFrontend().drain(Duration.ZERO);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(4));
+    }
+  }
+
   private static boolean awaitStart(CompletableFuture<Boolean> gate) {
     try {
       await().atMost(Duration.ofSeconds(2)).until(() -> gate.getNumberOfDependents() > 0);

@@ -19,30 +19,43 @@ final class FieldSelector implements Responder {
 
   private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+  /** A connection may always have this much, so that another cannot get its reads refused. */
+  private static final long CONNECTION_ALLOWANCE_BYTES = 32 << 10;
+
   /** The names of all unanswered reads of the process, which share one heap. */
   private static final AtomicLong WAITING_BYTES = new AtomicLong();
 
   private final List<byte[]> sortedNames;
   private final Responder target;
+  private final AtomicLong connectionBytes;
   private final int chargedBytes;
 
-  /** Returns null if the names of the unanswered reads take too much memory. */
-  static @Nullable FieldSelector tryCreate(List<byte[]> names, Responder target) {
+  /**
+   * Returns null if the names of the unanswered reads take too much memory.
+   *
+   * @param connectionBytes counts the names of the unanswered reads of the caller's connection
+   */
+  static @Nullable FieldSelector tryCreate(
+      List<byte[]> names, Responder target, AtomicLong connectionBytes) {
     int byteCount = 0;
     for (byte[] name : names) {
       byteCount += NAME_OVERHEAD_BYTES + name.length;
     }
     if (byteCount <= MAX_UNCHARGED_BYTES) {
-      return new FieldSelector(names, target, /* chargedBytes= */ 0);
+      return new FieldSelector(names, target, connectionBytes, /* chargedBytes= */ 0);
     }
-    if (WAITING_BYTES.get() > MAX_WAITING_BYTES) {
+    if (WAITING_BYTES.get() > MAX_WAITING_BYTES
+        && connectionBytes.get() + byteCount > CONNECTION_ALLOWANCE_BYTES) {
       return null;
     }
     WAITING_BYTES.addAndGet(byteCount);
-    return new FieldSelector(names, target, byteCount);
+    connectionBytes.addAndGet(byteCount);
+    return new FieldSelector(names, target, connectionBytes, byteCount);
   }
 
-  private FieldSelector(List<byte[]> names, Responder target, int chargedBytes) {
+  private FieldSelector(
+      List<byte[]> names, Responder target, AtomicLong connectionBytes, int chargedBytes) {
+    this.connectionBytes = connectionBytes;
     this.chargedBytes = chargedBytes;
     this.sortedNames = new ArrayList<>(names);
     this.sortedNames.sort(Arrays::compareUnsigned);
@@ -54,6 +67,7 @@ final class FieldSelector implements Responder {
       long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
     if (chargedBytes > 0) {
       WAITING_BYTES.addAndGet(-chargedBytes);
+      connectionBytes.addAndGet(-chargedBytes);
     }
     if (recordLength <= RecordFormat.HEADER_BYTES) {
       target.respond(requestId, status, affectedCount, record, recordLength);

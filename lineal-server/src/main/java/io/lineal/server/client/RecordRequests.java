@@ -13,6 +13,7 @@ import io.lineal.security.AccessException;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class RecordRequests {
   private final ClientService service;
   private final ConsistencyRules clusterRules;
   private final BiConsumer<Request, Responder> submitter;
+  private final AtomicLong waitingNameBytes = new AtomicLong();
 
   /** Null if nothing is restricted, so that requests then pay for no check. */
   private final @Nullable RequestAuthorizer authorizer;
@@ -58,7 +60,9 @@ final class RecordRequests {
     }
     List<byte[]> fieldNames = read.fieldNames();
     Responder selector =
-        fieldNames == null ? responder : FieldSelector.tryCreate(fieldNames, responder);
+        fieldNames == null
+            ? responder
+            : FieldSelector.tryCreate(fieldNames, responder, waitingNameBytes);
     if (selector == null) {
       sendRefusal(ReplyFrame.createRefusal(request.requestId(), Status.OVERLOADED), target);
     } else {

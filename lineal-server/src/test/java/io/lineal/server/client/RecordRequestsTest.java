@@ -52,10 +52,31 @@ final class RecordRequestsTest {
     answerWaitingReads();
   }
 
+  @Test
+  void fieldNamesOfOneConnectionGetNoReadOfAnotherRefused() {
+    while (statuses.isEmpty()) {
+      submitRead();
+    }
+    int waitingCount = waitingReads.size();
+    RecordRequests other =
+        new RecordRequests(
+            service, Principal.UNRESTRICTED, (_, responder) -> waitingReads.add(responder));
+
+    submitRead(other, NAMES.subList(0, 10));
+    int admittedCount = waitingReads.size() - waitingCount;
+    answerWaitingReads();
+
+    assertThat(admittedCount).isEqualTo(1);
+  }
+
   private void submitRead() {
+    submitRead(requests, NAMES);
+  }
+
+  private void submitRead(RecordRequests connection, List<byte[]> names) {
     ReadRequest read = new ReadRequest(1, Key.of("user"), Long.MAX_VALUE, ReadLevel.LATEST, 0);
-    requests.handleRead(
-        new ReadFrame(read, NAMES, ReadFrame.Mode.REPLICA),
+    connection.handleRead(
+        new ReadFrame(read, names, ReadFrame.Mode.REPLICA),
         /* nowNanos= */ 0,
         (_, status, _, _, _) -> statuses.add(status));
   }

@@ -1,0 +1,18 @@
+# 217. One connection's reads got those of others refused
+
+State: fixed
+
+Model testers of the clients saw the first case once, and suspected the second from reading. The refusals were definite, and no answer was wrong.
+
+**How it showed.** Two slow connections that pipelined `GET` of a 1 MB value got 2 of 275 `MGET`s of another client refused. On the native port, once one client's waiting reads had filled the budget for field names
+([bug 22](022-field-names-exhaust-heap.md)), every read with over 256 bytes of names was refused.
+
+**Cause.** Both budgets went to whoever came first.
+
+**Fix.** A connection that holds an eighth of a port's buffers gets no result from the last eighth. A native connection may always have 32 KiB of waiting names.
+
+**What remains.** Eight connections can still fill the buffers together, and the front ends share one client with its limit of requests in flight: one connection's `EXISTS` of 32,768 keys, 20 at once, got most commands of another refused. Preventing that needs quotas.
+
+**Cost.** One connection can use seven eighths of the buffers for results.
+
+**Test.** `ConnectionLimitsTest.largeReadsOfOneConnectionLeaveRoomForThoseOfAnother` and `RecordRequestsTest.fieldNamesOfOneConnectionGetNoReadOfAnotherRefused`.

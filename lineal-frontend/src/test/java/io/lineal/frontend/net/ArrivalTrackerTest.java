@@ -1,0 +1,51 @@
+package io.lineal.frontend.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import io.lineal.protocol.DeadlineClock;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class ArrivalTrackerTest {
+  private static final Duration SUSPENSION = Duration.ofMillis(1100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  @Test
+  void chargesInputThatWaitedInTheSenderDuringALongSuspension() throws InterruptedException {
+    ArrivalTracker tracker = ArrivalTracker.createForServer();
+    EmbeddedChannel channel = new EmbeddedChannel(tracker);
+    tracker.setSuspended(true);
+    long suspensionNanos = DeadlineClock.SYSTEM.getNanos();
+    Thread.sleep(SUSPENSION);
+    runPolls(channel);
+    long resumptionNanos = DeadlineClock.SYSTEM.getNanos();
+    tracker.setSuspended(false);
+
+    readShortInput(channel);
+    readShortInput(channel);
+    assumeThat(DeadlineClock.SYSTEM.getNanos() - resumptionNanos)
+        .as("the duration of two reads, which the tracker allows 1 s")
+        .isLessThan(Duration.ofSeconds(1).toNanos());
+    assertThat(tracker.completeRequest().earliestNanos() - suspensionNanos).isNotPositive();
+
+    runPolls(channel);
+    readShortInput(channel);
+    assertThat(tracker.completeRequest().earliestNanos() - suspensionNanos).isPositive();
+    channel.finishAndReleaseAll();
+  }
+
+  /** Runs the {@link PollClock} for longer than it stands still after a pause. */
+  private static void runPolls(EmbeddedChannel channel) throws InterruptedException {
+    for (int index = 0; index < 20; index++) {
+      Thread.sleep(POLL_INTERVAL);
+      channel.runScheduledPendingTasks();
+    }
+  }
+
+  private static void readShortInput(EmbeddedChannel channel) {
+    channel.writeInbound(Unpooled.buffer(2).writeByte(0));
+  }
+}
