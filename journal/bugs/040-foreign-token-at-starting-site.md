@@ -12,4 +12,4 @@ The first fix, in the Java client alone, passed its test but not the original ca
 
 **Cost.** While no replica of the site has started, a request with a token is refused at once, instead of waiting for its timeout.
 
-**Tests.** `ClientOperationsTest.tokenThatPrecedesTheClusterIdIsUsedOnlyOnceItIsChecked` and `HttpApiTest.refusesATokenThatItCannotCheckYet`.
+**Tests.** `ClientOperationsTest.tokenThatPrecedesTheClusterIdIsUsedOnlyOnceItIsChecked` and `HttpApiTest.refusesATokenThatItCannotCheckYet`, which fails with the check in `RecordService` removed.

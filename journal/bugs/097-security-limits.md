@@ -4,7 +4,7 @@ State: partly fixed
 
 Known from [the entry on security](../security.md).
 
-**Fixed.** `--exclude-fields ","` excluded nothing, because Picocli split it into an empty list. It is now refused, as `--key-prefixes ","` was. `KeyPrefixRightsTest.refusesAListOfNoExcludedFields` tests that.
+**Fixed.** `--exclude-fields ","` excluded nothing, because Picocli split it into an empty list. It is now refused, as `--key-prefixes ","` was. `KeyPrefixRightsTest.refusesAListOfNoExcludedFields` tests that, and fails with the fix reverted.
 
 **Open, with a test.** Connections without a credential count towards a port's limit, so they can exclude clients that have one. A fix needs a quota, which is not planned.
 `RedisIdentityTest.connectionWithoutACredentialDoesNotExcludeAnIdentity` is expected to fail: with a limit of one connection, `AUTH` on a second one gets `REFUSED`.

@@ -13,4 +13,4 @@ In one header, the list got 431 for ever.
 
 **Cost.** None.
 
-**Test.** The last case of the test for 414 and 431 in `HttpConnectionTest`.
+**Test.** `HttpConnectionTest.refusalOfAnIncompleteHeadReturnsNoSessionToken`.
