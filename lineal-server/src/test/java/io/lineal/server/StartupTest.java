@@ -10,8 +10,10 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.queue.QueueMismatchException;
@@ -105,6 +107,11 @@ class StartupTest {
                   return client.call(new WriteFrame(write.toRequest(1, Key.of("a"), deadline, 1)));
                 },
                 reply -> reply.status() == Status.NOT_LEADER);
+
+        cluster.startAll();
+        var _ = cluster.getClient(0).awaitClusterId();
+        client.send(new ScanFrame(2, ScanPosition.atSlot(0), /* maxBytes= */ 100));
+        assertThat(client.receiveFinalError()).contains("another cluster");
       }
     }
   }

@@ -141,6 +141,9 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       recordRequests.handleRead(read, shard.getInputNanos(), this);
       return;
     }
+    if (!clusterAccepted && service.getTopology().clusterId() != 0 && !isClusterAccepted()) {
+      throw new MalformedFrameException("the node is of another cluster of the same name");
+    }
     switch (frame) {
       case WriteFrame write ->
           recordRequests.handleWrite(write.request(), shard.getInputNanos(), writeResponder);
