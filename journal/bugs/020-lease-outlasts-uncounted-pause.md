@@ -22,7 +22,8 @@ A first version compared the log's epoch with that of the statuses, which includ
 A repeated write is still recognized: a paused master's write IDs last longer, not shorter.
 
 **What remains.** A leader that nobody replaces during such a pause, because it is the only replica or its whole site is paused, can order or forward a write whose client has timed out.
-The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted, and has no test.
+The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted.
+`ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
 
 **Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine.
 A load of reads alone now appends entries, as `LATEST` reads do, and

@@ -9,7 +9,7 @@ The journal and the manual list these cases.
 | A short loss of the origin starts a whole copy ([pacing](../catch-up-pacing.md)) | Fixed, below. `OriginOutageScenarioTest.twoSecondCutFromTheOriginStartsNoCopy` |
 | Four skips of a feed fail a backup | Fixed. Skips count only while the partition neither catches up nor gets further in a snapshot (`SkipCounterTest`). A backup that is slower than the writes still fails, because it would never end |
 | Four queue nodes, split two and two, stop some logs ([fault check](../fault-check.md)) | Not a fault, from reading. Neither half is a majority, without which a site promises no commit. A new epoch needs two of the log's nodes and two of ZooKeeper's three voters, which may be in different halves. Any side with a majority of the nodes has both ([bug 204](204-minority-of-large-queue-loses-log.md)) |
-| Beyond 1,024 repairs, damage waits until it is read or cleaned ([store review](../store-review.md)) | From reading. `RecordRepairer` still has that limit. No test |
+| Beyond 1,024 repairs, damage waits until it is read or cleaned ([store review](../store-review.md)) | Fixed as [bug 182](182-damage-beyond-repair-limit-waits.md) |
 | Two sites that replace all their storage nodes during a cut never meet again ([placement](../placement.md)) | From reading, [bug 70](070-sites-with-changed-addresses.md) fixed it: they meet once one node runs with a file that has a current address of the other site. Without that, nothing could tell them. Not run with replaced nodes |
 | A feed waits for a destroyed origin; the log of one of two sites fills while the other is drained and off ([change feed](../change-feed.md)) | Both are needed, from reading; see below |
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R2, T1 and T2 with a monotonic clock that stops, and a wall clock that is stepped. */
 class ClockScenarioTest extends ScriptedScenario {
@@ -103,6 +104,26 @@ class ClockScenarioTest extends ScriptedScenario {
 
     waitUntil(() -> !replies.isEmpty());
     assertThat(replies.getFirst().status()).isEqualTo(Status.NOT_LEADER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 20: a deadline cannot pass while all clocks of a site stand still",
+      withExceptions = AssertionError.class)
+  void writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts() {
+    Node leader = cluster.selectLeader(0);
+    Write write = createUpdate();
+    write.openAttemptCount++;
+    WriteRequest attempt =
+        write.request.withAttempt(0, leader.getProcess().getDeadlineClock().getNanos() + SECOND);
+    cluster.getNodes(0).forEach(node -> node.getProcess().suspend());
+    leader.run(replica -> replica.handleRequest(attempt, (_, _, _, _, _) -> {}));
+    environment.loop.runFor(2 * SECOND);
+
+    cluster.getNodes(0).forEach(node -> node.getProcess().resumeWithStoppedWallClock());
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getLatest(KEY).fields()).doesNotContainKey("second");
   }
 
   @Test
