@@ -210,6 +210,17 @@ public final class PartitionReplica implements Replica {
     return role instanceof Leader;
   }
 
+  /** X5: returns how many mutations have contradicted their record. */
+  public long getVersionGapCount() {
+    return runtime.metrics().versionGaps;
+  }
+
+  @Override
+  public boolean hasUsableCheckpoint() {
+    long position = partition.getCheckpoint().position();
+    return position > 0 && position >= partition.state().getLocalCopyPosition();
+  }
+
   @Override
   public ReplicaStatus getStatus() {
     SiteCondition condition = getCondition();

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
  * One replica of one partition, as a storage node or the simulator drives it. Not thread-safe:
  * every call is made on the thread of its {@link io.lineal.core.spi.Scheduler}.
  *
- * <p>An exception from any call or scheduled task means a broken invariant, such as a gap in a
- * record's versions (X5). The caller must stop the replica.
+ * <p>An exception from any call or scheduled task means a broken invariant, such as a gap in its
+ * site's sequences. The caller must stop the replica.
  */
 public interface Replica {
   /**
@@ -56,6 +56,12 @@ public interface Replica {
   void handleCommand(SiteCommand command);
 
   ReplicaStatus getStatus();
+
+  /**
+   * N2: returns true if the replica has a checkpoint that is not older than its last copy from its
+   * leader. The log may no longer reach back to an older one.
+   */
+  boolean hasUsableCheckpoint();
 
   /**
    * F9: returns the ID of the cluster, or 0 if it is not known yet. A readable replica knows it.

@@ -95,6 +95,7 @@ final class Node {
         () -> {
           store.endTask();
           spendApplyTime();
+          Violation.require(replica.getVersionGapCount() == 0, "version gap", "at %s", this);
         });
     PartitionReplica started =
         new PartitionReplica(
@@ -171,6 +172,10 @@ final class Node {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  boolean hasUsableCheckpoint() {
+    return replica.hasUsableCheckpoint();
   }
 
   SequenceVector getCursor() {

@@ -89,17 +89,13 @@ class RepairScenarioTest extends ScriptedScenario {
     keys.forEach(key -> submitUpdate(0, key, _ -> {}));
     environment.loop.runFor(2 * SECOND);
     Node standby = cluster.getNodes(0).getLast();
-    standby.stop(
-        () -> {
-          keys.forEach(standby.getDisk()::damageRecord);
-          standby.start();
-        });
-    environment.loop.runFor(5 * SECOND);
+    keys.forEach(standby.getDisk()::damageRecord);
+    // No restart or failover may follow, because the simulator reads every key after one.
     Runnable heal = cluster.network.cutLinks((_, to) -> to == standby, false);
 
     // The store reports each record once, as it does when it cleans their segment.
     standby.run(_ -> keys.forEach(key -> standby.getStore().load(key, () -> {})));
-    environment.loop.runFor(SECOND);
+    environment.loop.runFor(50 * MILLISECOND);
     heal.run();
     environment.loop.runFor(10 * SECOND);
 

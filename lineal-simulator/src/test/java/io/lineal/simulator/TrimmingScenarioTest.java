@@ -49,6 +49,29 @@ class TrimmingScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(3);
   }
 
+  @Test
+  void checkpointOfAnOldDiskIsNotUsableAfterACopy() {
+    liveness.checkConvergence();
+    Node standby = cluster.getNodes(0).getLast();
+    awaitVersion(update(0, KEY, "name"));
+    waitUntil(() -> standby.getStatus().position() == cluster.getLog(0).getLastPosition());
+    standby.stop(() -> {});
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      submitUpdate(0, KEY, _ -> {});
+      environment.loop.runFor(20 * MILLISECOND);
+    }
+    standby.start();
+    Runnable repair = standby.getDevice().startFault(DiskDevice.Fault.FULL);
+
+    waitUntil(() -> standby.getStatus().readable());
+
+    assertThat(standby.getStatus().checkpointPosition())
+        .isBetween(1L, cluster.getLog(0).getTrimPosition() - 2);
+    assertThat(standby.hasUsableCheckpoint()).isFalse();
+    repair.run();
+    assertThat(environment.loop.runUntil(standby::hasUsableCheckpoint, 3 * TIMEOUT)).isTrue();
+  }
+
   private void readAndCheckLogSize() {
     List<Reply> replies = new ArrayList<>();
     for (int index = 0; index < WRITE_COUNT; index++) {

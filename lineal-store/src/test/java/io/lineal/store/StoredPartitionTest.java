@@ -3,7 +3,6 @@ package io.lineal.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
@@ -15,11 +14,13 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's state machine on a real store, as the only replica that it can reach. */
 final class StoredPartitionTest {
@@ -122,14 +122,33 @@ final class StoredPartitionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 96: a mutation whose predecessor the replica lacks stops the whole replica",
-      withExceptions = AssertionError.class)
   void goesOnAfterAMutationThatContradictsItsRecord() {
     applyChange(createMutation(KEY, 1, encodeFields("photo", "light")), 0);
     applyChange(createMutation(Key.of("other"), 1, encodeFields("", "")), 0);
 
-    assertThatCode(() -> applyChange(createUpdate(3, "dark"), 0)).doesNotThrowAnyException();
+    applyChange(createUpdate(3, "dark"), 0);
+
+    assertThat(partition.findRecord(KEY)).isEqualTo(RecordStore.NOT_CACHED);
+    assertThat(partition.repairer().describeProblem()).contains("1 records are damaged");
+    byte[] intact =
+        new ByteSink(0).put(createHeader(3, 3)).put(encodeFields("photo", "dark")).finish();
+    partition.repairer().handleReply(new RepairReply(KEY, intact));
+    machine.runFor(Duration.ofSeconds(1));
+    assertRecord(3, "dark");
+  }
+
+  @Test
+  void masterKeepsARecordThatAnotherSiteContradicts() {
+    applyChange(createMutation(KEY, 1, encodeFields("photo", "light")), 0);
+    applyChange(createMutation(Key.of("other"), 1, encodeFields("", "")), 0);
+    byte[] header = RecordFormat.createHeader(7, /* masterSite= */ 1);
+    RecordFormat.setLastMutation(header, /* origin= */ 1, /* sequence= */ 1);
+
+    applyChange(
+        Change.createImage(KEY, header, new Change.Metadata(0, 2, 9, 0, 0, false), List.of()), 0);
+
+    assertThat(partition.state().getProgress().cursor().get(1)).isEqualTo(1);
+    assertRecord(1, "light");
   }
 
   @Test

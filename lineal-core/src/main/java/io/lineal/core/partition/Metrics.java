@@ -19,6 +19,9 @@ public final class Metrics {
   public long damagedRecords;
   public long repairedRecords;
 
+  /** X5: the mutations that contradicted their record. It is logged, and not in the status. */
+  public long versionGaps;
+
   public ReplicaStatus.Counters getCounters() {
     return new ReplicaStatus.Counters(
         requests,

@@ -48,6 +48,7 @@ public final class PartitionState {
   private long appliedBytes;
   private long copiedBytes;
   private long multiSiteCount;
+  private long localCopyPosition;
 
   PartitionState(
       ReplicaRuntime runtime, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
@@ -76,6 +77,11 @@ public final class PartitionState {
 
   public long getPosition() {
     return progress.position();
+  }
+
+  /** Returns the position to which this process last skipped by a copy from its leader, or 0. */
+  public long getLocalCopyPosition() {
+    return localCopyPosition;
   }
 
   public boolean isComplete() {
@@ -236,11 +242,15 @@ public final class PartitionState {
     }
     long currentVersion = records.getVersion(handle);
     boolean isAltered = followsAlteredVersion(change, key, handle, currentVersion);
-    boolean isSuperseded = false;
+    boolean isSkipped = false;
+    boolean isContradiction = false;
     if (inSequence) {
       if (!isAltered && hasVersionGap(change, currentVersion)) {
-        checkSuperseded(change, key, handle);
-        isSuperseded = true;
+        isContradiction = !isSuperseded(change, handle);
+        isSkipped = !isContradiction || contradictsMaster(change, handle);
+      }
+      if (isContradiction) {
+        reportContradiction(change, key, currentVersion, isSkipped);
       }
       advanceCursor(change);
     } else if (!copied.covers(change.getOrigin(), change.getSequence())) {
@@ -250,11 +260,15 @@ public final class PartitionState {
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
       rememberWrites(change, key);
     }
-    if (isSuperseded
+    if (isSkipped
         || (change.getVersion() <= currentVersion && !isAltered && !isReissue(change, handle))) {
       return false; // C4, S2, S6: the record is ahead of the log.
     }
-    records.apply(key, handle, change);
+    if (isContradiction && change.getKind() == Change.Kind.DELTA) {
+      records.replaceByPlaceholder(key, change);
+    } else {
+      records.apply(key, handle, change);
+    }
     return true;
   }
 
@@ -339,26 +353,42 @@ public final class PartitionState {
   }
 
   /**
-   * Throws unless the record below a version gap has a later mutation of the same site. A replay
+   * Returns true if the record below a version gap has a later mutation of the same site. A replay
    * finds that after {@link #followsAlteredVersion} has lowered the record's version.
    */
-  private void checkSuperseded(Change mutation, Key key, long handle) {
+  private boolean isSuperseded(Change mutation, long handle) {
     byte[] header = records.peekHeader(handle);
     long sequence = RecordFormat.getSequence(header, 0);
-    if (Records.isAbsent(handle)
-        || RecordFormat.getOrigin(header, 0) != mutation.getOrigin()
-        || LostRange.mayBeReissue(sequence)
-        || sequence <= mutation.getSequence()) {
-      throw new IllegalStateException(
-          String.format(
-              Locale.ROOT,
-              "mutation %d of site %d has version %d, but its record in slot %d has version %d",
-              mutation.getSequence(),
-              mutation.getOrigin(),
-              mutation.getVersion(),
-              key.getSlot(),
-              RecordFormat.getVersion(header, 0)));
-    }
+    return !Records.isAbsent(handle)
+        && RecordFormat.getOrigin(header, 0) == mutation.getOrigin()
+        && !LostRange.mayBeReissue(sequence)
+        && sequence > mutation.getSequence();
+  }
+
+  /**
+   * X5: returns true if {@code mutation} is another site's, although this site masters the record.
+   * No other site may have its last writes, so it must be kept.
+   */
+  private boolean contradictsMaster(Change mutation, long handle) {
+    byte[] header = records.peekHeader(handle);
+    return mutation.getOrigin() != runtime.getSite()
+        && !Records.isAbsent(handle)
+        && !RecordFormat.isDamaged(header, 0)
+        && masteredSites.contains(RecordFormat.getMasterSite(header, 0));
+  }
+
+  private void reportContradiction(Change mutation, Key key, long currentVersion, boolean isKept) {
+    runtime.metrics().versionGaps++;
+    LOGGER.error(
+        "Partition {}: mutation {} of site {} has version {}, but its record in slot {} has version"
+            + " {}. This replica {}; run 'lineal verify'",
+        runtime.settings().partition(),
+        mutation.getSequence(),
+        mutation.getOrigin(),
+        mutation.getVersion(),
+        key.getSlot(),
+        currentVersion,
+        isKept ? "keeps the record, which its site masters" : "takes the mutation's version");
   }
 
   /**
@@ -440,6 +470,7 @@ public final class PartitionState {
     copied.raiseTo(source.copied());
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
+    localCopyPosition = source.position();
   }
 
   private void advanceTo(

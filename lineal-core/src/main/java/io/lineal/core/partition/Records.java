@@ -220,6 +220,14 @@ public final class Records {
     }
   }
 
+  /** X5: marks the record of {@code delta}, whose base this replica lacks, for a repair (C7). */
+  void replaceByPlaceholder(Key key, Change delta) {
+    byte[] placeholder =
+        RecordFormat.createDamaged(delta.getVersion(), delta.getOrigin(), delta.getSequence());
+    store.put(key, placeholder, 0, placeholder.length);
+    repairer.handleDamage(key);
+  }
+
   /** Overwrites values in the store if the delta leaves the record's directory as it is. */
   private boolean tryPatch(long handle, byte[] delta, int deltaOffset) {
     int valuesOffset =

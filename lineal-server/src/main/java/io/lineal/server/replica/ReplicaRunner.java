@@ -112,7 +112,7 @@ public final class ReplicaRunner {
     scheduler.execute(this::keepLinksOpen);
     scheduler.execute(this::recordPosition);
     scheduler.execute(this::publishExpiryTime);
-    scheduler.execute(this::publishFirstCheckpoint);
+    scheduler.execute(() -> watchCheckpoint(/* wasUsable= */ false));
     scheduler.execute(() -> watchDurability(Long.MAX_VALUE));
     return termination;
   }
@@ -281,15 +281,15 @@ public final class ReplicaRunner {
   }
 
   /**
-   * Polls until the replica has a checkpoint, and then publishes its state. A relocation drops the
-   * old replica only after that (N2).
+   * Publishes the replica's state whenever it gains or loses a usable checkpoint. A relocation
+   * drops the old replica only while the new one has that (N2).
    */
-  private void publishFirstCheckpoint() {
-    if (replica.getStatus().checkpointPosition() > 0) {
+  private void watchCheckpoint(boolean wasUsable) {
+    boolean isUsable = replica.hasUsableCheckpoint();
+    if (isUsable != wasUsable) {
       publishState();
-    } else {
-      scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishFirstCheckpoint);
     }
+    scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), () -> watchCheckpoint(isUsable));
   }
 
   private void watchDurability(long readablePosition) {
@@ -325,7 +325,7 @@ public final class ReplicaRunner {
             status.epoch(),
             status.readable(),
             status.healthy(),
-            status.checkpointPosition() > 0));
+            replica.hasUsableCheckpoint()));
   }
 
   private void terminateReplica(@Nullable Throwable failure) {
