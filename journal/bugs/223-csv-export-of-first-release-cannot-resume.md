@@ -16,5 +16,4 @@ A review of the documents found the conflict: the manual promised that interrupt
 
 - The README said that a key is purged after 72 hours, and the manual gave up to 90 and the purge's own time. The promise is a lower bound of 72 hours, and a week for the bytes. The fault check's 2 ms around a restore's time are its own tolerance,
   and the margin is the clocks' difference plus 1 ms. Only the wording changed.
-- "Running an import again is harmless" does not hold for a key that was purged since. A purge must leave no trace of the key, so the cluster cannot tell it from a new one. Refusing a file that is older than the retention was considered:
-  a copy or a pipe hides the age, and a first import of an old file would be refused. The manual now gives the time for which a repeat is harmless.
+- "Running an import again is harmless" does not hold for a key that was purged since: [bug 228](228-repeated-import-revives-purged-key.md).

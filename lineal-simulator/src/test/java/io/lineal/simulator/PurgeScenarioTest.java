@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G1 to G9. Site 0 coordinates, and site 1 masters {@link #KEY}. Imports are by reference. */
 class PurgeScenarioTest extends ScriptedScenario {
@@ -86,6 +87,18 @@ class PurgeScenarioTest extends ScriptedScenario {
     assertThat(failure.status()).isEqualTo(Status.CONDITION_FAILED);
     assertThat(failure.getVersion()).isZero();
     assertThat(writeIfVersion(2, 0).getVersion()).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 228: an import cannot tell a purged key from a new one",
+      withExceptions = AssertionError.class)
+  void repeatedImportRevivesNoPurgedKey() {
+    purgeKey();
+
+    Reply reply = writeWithCondition(2, Operation.REPLACE, WriteRequest.IF_NEW_IMPORT);
+
+    assertThat(reply.status()).isEqualTo(Status.CONDITION_FAILED);
   }
 
   @ParameterizedTest
@@ -417,15 +430,19 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   private Reply writeIfVersion(int site, long version) {
+    return writeWithCondition(site, Operation.UPDATE, version);
+  }
+
+  private Reply writeWithCondition(int site, Operation operation, long condition) {
     WriteRequest request =
         new WriteRequest(
             0,
             KEY,
             environment.loop.getNanos() + TIMEOUT,
             environment.random.nextLong(),
-            Operation.UPDATE,
+            operation,
             encodeField("name"),
-            /* condition= */ version,
+            condition,
             /* siteCount= */ 1,
             WriteRequest.AUTOMATIC_MASTER);
     return awaitReply(client.write(site, cluster.timelines.registerWrite(request)));
