@@ -25,7 +25,7 @@ A repeated write is still recognized: a paused master's write IDs last longer, n
 The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted.
 `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
 
-**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine.
+**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. No throughput has been measured yet.
 A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
 
@@ -38,4 +38,4 @@ waiting reads count against the replica's memory limit. A new leader still waits
 | `SlowCatchUpScenarioTest`, live imports | 9 of 50 seeds | The system | [Bug 180](180-import-limit-overshoots.md) |
 | `SlowRequestScenarioTest` | Up to 6 of 12 | The simulated client repeats attempts at random, and each is a slow request | It sends one attempt |
 | `ConfirmationScenarioTest`, two sites | 4 and 7 of 12 | A status from before a site's crash reached a process that started after it | The test lets those messages arrive first |
-| `SlowLinkScenarioTest`, copy on a fast link | 4 of 12 | The limit of 2 s was about the mean, which the sources' random disk latencies set | Half of the copy within 1.2 s, and all in under 2.4 s. Without slow start, those take 1.54 s and over 2.4 s |
+| `SlowLinkScenarioTest`, copy on a fast link | 4 of 12 | The limit of 2 s was about the mean, which the sources' random waits for spare time set | The sources are idle. The limit stays, and half of the copy must arrive within 1.2 s. That passes with 12 of 12 seeds. Without slow start it fails with 8, its own among them |

@@ -1,6 +1,6 @@
 # 103. A suspect that leads spreads its altered record
 
-State: fixed
+State: partly fixed
 
 Found by a model tester (history).
 
@@ -28,3 +28,4 @@ Plain updates, replacements and deletes pay nothing.
 Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites. There are two new peer messages.
 
 **Tests.** `AlteredRecordScenarioTest`: an update, a move with the standby down, an altered standby, and a dispute that no third replica decides.
+Its `updateDoesNotSpreadAnAlteredFieldWhileTheStandbyIsDown` is expected to fail. The copy from a suspect has no test.

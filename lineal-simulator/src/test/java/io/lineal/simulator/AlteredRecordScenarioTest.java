@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C9: bad memory alters the record at its master site, and no checksum of a file notices. */
 class AlteredRecordScenarioTest extends ScriptedScenario {
@@ -58,6 +59,21 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
     standby.start();
     assertFieldIntact();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: a write proceeds unchecked while no standby can be asked",
+      withExceptions = AssertionError.class)
+  void updateDoesNotSpreadAnAlteredFieldWhileTheStandbyIsDown() {
+    getStandby().crash();
+    environment.loop.runFor(SECOND);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+
+    var _ = update(0, KEY, "theme");
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(new String(getRemoteRecord(), ISO_8859_1)).doesNotContain("valve");
   }
 
   @Test

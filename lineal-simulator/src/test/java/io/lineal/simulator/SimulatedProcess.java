@@ -33,6 +33,8 @@ final class SimulatedProcess implements Scheduler {
   /** The time that the monotonic clock has missed in earlier suspensions. */
   private long suspendedNanos;
 
+  private boolean delaysBackgroundTasks = true;
+
   private boolean suspended;
   private long suspensionStartNanos;
 
@@ -116,7 +118,13 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public void executeInBackground(Runnable task) {
-    deliver(EXECUTE_DELAY + environment.random.nextLong(MAX_BACKGROUND_DELAY), task);
+    long delay = delaysBackgroundTasks ? environment.random.nextLong(MAX_BACKGROUND_DELAY) : 0;
+    deliver(EXECUTE_DELAY + delay, task);
+  }
+
+  /** Models a thread that always has spare time. */
+  void disableBackgroundDelay() {
+    delaysBackgroundTasks = false;
   }
 
   @Override

@@ -50,18 +50,20 @@ class SlowLinkScenarioTest {
     assertThat(catchUp.runUntilCurrent()).isLessThanOrEqualTo(2 * SECOND);
   }
 
-  /** Once the window is open, the random latencies of the sources' disks set the rate. */
+  /** The sources are idle. Otherwise their random waits for spare time would set the rate. */
   @Test
   void fastLinkDeliversACopyWithinAFewRoundTrips() {
     CatchUp catchUp = new CatchUp(20_000, /* copies= */ true);
     catchUp.cluster.network.limitBandwidth(2, 1000 * MEGABIT_BYTES);
+    catchUp.cluster.nodes.forEach(node -> node.getProcess().disableBackgroundDelay());
     Node leader = catchUp.cluster.selectLeader(2);
     List<Long> copiedBytes = new ArrayList<>();
     catchUp.environment.loop.schedule(
         1200 * MILLISECOND, () -> copiedBytes.add(leader.getStatus().counters().copiedBytes()));
 
-    // Without slow start, half of the copy takes 1.5 s, and all of it 2.4 s or more.
-    assertThat(catchUp.runUntilCurrent()).isLessThan(2400 * MILLISECOND);
+    // Without slow start, half of the copy takes over 1.2 s.
+    assertThat(catchUp.runUntilCurrent()).isLessThanOrEqualTo(2 * SECOND);
+    catchUp.waitUntil(() -> !copiedBytes.isEmpty());
     assertThat(copiedBytes.getFirst()).isGreaterThan(BACKLOG_BYTES / 2);
   }
 

@@ -67,8 +67,10 @@ final class DeletionLimit {
     if (!isConfirmed || clockMillis <= maxMillis) {
       lagStartUptimeMillis = uptimeMillis;
     }
-    if (isConfirmed) {
-      provisional = false;
+    if (isConfirmed && provisional) {
+      startAt(
+          clockMillis, /* isConfirmed= */ true, uptimeMillis); // Its clock may have been behind.
+    } else if (isConfirmed) {
       limitMillis =
           uptimeMillis - lagStartUptimeMillis > MAX_LAG_DURATION_MILLIS
               ? clockMillis
