@@ -12,6 +12,8 @@ only if a majority of the result has every closed ledger. Voters change one at a
 
 A first version also undid a growth that had stalled. By reading, it could have oscillated, because each new voter restarts ZooKeeper and so makes nodes briefly not ready. A stalled growth now waits.
 
+This fix caused bugs [207](207-drain-keeps-dead-holder.md), [208](208-growth-puts-majority-on-one-host.md) and [209](209-stalled-growth-leaves-four-copies.md). Since 208, hosts limit the number of copies too.
+
 **Cost.** More queue nodes no longer spread the load, beyond one spare node: at six nodes each stores 5/6 of the logs instead of half. Existing sites of five or more nodes grow after the upgrade, and need that space.
 Five copies on three hosts put two on a host. A site of five may now be drained to three.
 

@@ -36,7 +36,11 @@ public record QueueMembership(
 
   static QueueMembership createInitial(
       long version, List<QueueNodeAddress> nodes, int partitionCount) {
-    int size = Quorums.computeCopyCount(nodes.size());
+    // A site that is created with five nodes tolerates the loss of any two, on whatever hosts.
+    int size =
+        nodes.size() == 5
+            ? 5
+            : Quorums.computeSpreadCopyCount(nodes.stream().map(QueueNodeAddress::host).toList());
     List<List<Integer>> ensembles =
         IntStream.range(0, partitionCount)
             .mapToObj(
@@ -118,10 +122,12 @@ public record QueueMembership(
     return new QueueMembership(version + 1, nextId, next, ensembles, true);
   }
 
-  /** Returns the copies of each log, and the voters, that the members without a drain need. */
-  int getTargetSize() {
-    return Quorums.computeCopyCount(
-        (int) members.stream().filter(member -> !member.isDraining()).count());
+  /** Returns the host of each member that is not draining. */
+  List<String> listStayingHosts() {
+    return members.stream()
+        .filter(member -> !member.isDraining())
+        .map(member -> member.address().host())
+        .toList();
   }
 
   Optional<QueueMember> findMember(String bookieId) {

@@ -51,47 +51,84 @@ record QueuePlanner(
   }
 
   /**
-   * Returns the size for an ensemble, or for the voters, of {@code currentSize}. It grows only if
-   * enough nodes are ready, because an even size needs more nodes and tolerates no more failures.
+   * Returns the size that {@code current}, an ensemble or the voters, should have once every node
+   * is ready. It gives no host a new majority. If a host has half of {@code current} already, the
+   * hosts cause no reduction, which would lower the number of node failures that the site
+   * tolerates.
    */
-  private int selectSize(int currentSize) {
-    int targetSize = membership.getTargetSize();
-    return currentSize >= targetSize || streamTargets().count() >= targetSize
-        ? targetSize
-        : currentSize;
+  private int computeTargetSize(List<QueueMember> current) {
+    List<String> hosts = membership.listStayingHosts();
+    int spreadSize = Quorums.computeSpreadCopyCount(hosts);
+    return current.stream().anyMatch(member -> 2 * countOnHost(current, member) >= current.size())
+        ? Math.max(spreadSize, Quorums.computeCopyCount(Math.min(current.size(), hosts.size())))
+        : spreadSize;
+  }
+
+  /**
+   * Returns the size for an ensemble, or for the voters, of {@code currentSize}. It grows only if
+   * enough nodes on enough hosts are ready, because an even size needs more nodes and tolerates no
+   * more failures.
+   */
+  private int selectSize(int currentSize, int targetSize) {
+    List<String> readyHosts = streamTargets().map(member -> member.address().host()).toList();
+    boolean canGrow =
+        readyHosts.size() >= targetSize
+            && (!Quorums.needsMajorityOnOneHost(readyHosts, targetSize)
+                || Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), targetSize));
+    return currentSize >= targetSize || canGrow ? targetSize : currentSize;
   }
 
   /** A voter's replacement is added before it is removed, so there may be one too many. */
   private int selectVoterCount() {
     List<QueueMember> voters = membership.listVoters();
     int stayingCount = (int) voters.stream().filter(voter -> !voter.isDraining()).count();
-    return selectSize(Math.max(stayingCount, Quorums.computeCopyCount(voters.size())));
+    return selectSize(
+        Math.max(stayingCount, Quorums.computeCopyCount(voters.size())), computeTargetSize(voters));
   }
 
   /** Q2: adds or removes one holder, if a majority of the result has every closed ledger. */
   private Optional<QueueMembership> resizeEnsemble(int partition) {
     List<QueueMember> holders = membership.listHolders(partition);
-    int size = selectSize(holders.size());
+    int size = selectSize(holders.size(), computeTargetSize(holders));
     Stream<List<QueueMember>> candidates = Stream.empty();
     if (holders.size() < size) {
-      candidates =
-          streamTargets()
-              .filter(target -> !holders.contains(target))
-              .sorted(compareByLoad(holders))
-              .map(target -> Stream.concat(holders.stream(), Stream.of(target)).toList());
+      candidates = streamLargerEnsembles(holders, size);
     } else if (holders.size() > size) {
-      candidates =
-          holders.stream()
-              .sorted(
-                  Comparator.comparing(QueueMember::isDraining)
-                      .thenComparing(compareByLoad(holders))
-                      .reversed())
-              .map(source -> holders.stream().filter(holder -> !holder.equals(source)).toList());
+      candidates = streamSmallerEnsembles(holders, size);
+    } else if (size % 2 == 0) {
+      // A node has failed during the growth. One more holder tolerates one more failure.
+      candidates = streamLargerEnsembles(holders, Math.max(computeHostLimit(size + 1), size / 2));
     }
     return candidates
         .filter(next -> hasMajorityClosedLedgers(partition, next, next.size()))
         .findFirst()
         .map(next -> membership.withHolders(partition, next.stream()));
+  }
+
+  private Stream<List<QueueMember>> streamLargerEnsembles(
+      List<QueueMember> holders, int hostLimit) {
+    return streamTargets()
+        .filter(target -> !holders.contains(target) && countOnHost(holders, target) < hostLimit)
+        .sorted(compareByLoad(holders))
+        .map(target -> Stream.concat(holders.stream(), Stream.of(target)).toList());
+  }
+
+  /**
+   * Returns the next step towards {@code size} holders that are all ready and not draining, or
+   * nothing if there are too few. A holder that is not ready may have lost its disk, so it goes
+   * first.
+   */
+  private Stream<List<QueueMember>> streamSmallerEnsembles(List<QueueMember> holders, int size) {
+    if (streamTargets().filter(holders::contains).count() < size) {
+      return Stream.empty();
+    }
+    return holders.stream()
+        .max(
+            Comparator.comparing((QueueMember holder) -> !isReady(holder))
+                .thenComparing(QueueMember::isDraining)
+                .thenComparing(compareByLoad(holders)))
+        .map(source -> holders.stream().filter(holder -> !holder.equals(source)).toList())
+        .stream();
   }
 
   private Comparator<QueueMember> compareByLoad(List<QueueMember> holders) {
@@ -115,7 +152,8 @@ record QueuePlanner(
                     member.state() == QueueMember.State.JOINING
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
-    return unfinished || membership.listVoters().size() > selectVoterCount()
+    int voterCount = membership.listVoters().size();
+    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount()
         ? membership
         : membership.markStable();
   }
@@ -177,12 +215,7 @@ record QueuePlanner(
 
   /** Returns the most votes, and the most copies of a log, that one host may have. */
   private int computeHostLimit(int copyCount) {
-    return HostSpread.computeLimit(
-        membership.members().stream()
-            .filter(member -> !member.isDraining())
-            .map(member -> member.address().host())
-            .toList(),
-        copyCount);
+    return HostSpread.computeLimit(membership.listStayingHosts(), copyCount);
   }
 
   private Optional<Relocation> findRelocation() {

@@ -11,25 +11,33 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** N5, P1: the votes and copies of up to six queue nodes, two on each of three hosts. */
+/** N5, P1: the votes and copies of queue nodes, by default two on each of three hosts. */
 final class QueuePlannerTest {
-  private final List<QueueNodeAddress> nodes =
-      IntStream.range(0, 6)
-          .mapToObj(
-              index ->
-                  new QueueNodeAddress(
-                      "host-" + index / 2,
-                      10 + index,
-                      20 + index,
-                      30 + index,
-                      40 + index,
-                      50 + index))
-          .toList();
-
+  private List<QueueNodeAddress> nodes = createNodes(0, 0, 1, 1, 2, 2);
   private Set<QueueNodeAddress> downNodes = Set.of();
 
-  /** Applies steps until there is none, while every node that is up follows each at once. */
+  private static List<QueueNodeAddress> createNodes(int... hostNumbers) {
+    return IntStream.range(0, hostNumbers.length)
+        .mapToObj(
+            index ->
+                new QueueNodeAddress(
+                    "host-" + hostNumbers[index],
+                    10 + index,
+                    20 + index,
+                    30 + index,
+                    40 + index,
+                    50 + index))
+        .toList();
+  }
+
   private QueueMembership applySteps(QueueMembership initial) {
+    QueueMembership membership = applyPossibleSteps(initial);
+    assertThat(membership.stable()).isTrue();
+    return membership;
+  }
+
+  /** Applies steps until there is none, while every node that is up follows each at once. */
+  private QueueMembership applyPossibleSteps(QueueMembership initial) {
     QueueMembership membership = initial;
     for (int step = 0; step < 50; step++) {
       Inventory inventory = new Inventory(List.of(), List.of(), List.of());
@@ -42,7 +50,6 @@ final class QueuePlannerTest {
       LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 1, membership.getEnsemble(0));
       QueueMembership next = new QueuePlanner(membership, Map.of(0, chain), statuses).planStep();
       if (next.equals(membership)) {
-        assertThat(membership.stable()).isTrue();
         return membership;
       }
       membership = next;
@@ -96,6 +103,127 @@ final class QueuePlannerTest {
     membership = applySteps(membership.drainNode(nodes.getFirst().getBookieId()));
 
     assertCopyCount(membership, 3);
+  }
+
+  @Test
+  void shrinksALogOnlyOntoReadyHolders() {
+    nodes = createNodes(0, 1, 2, 3, 4);
+    for (QueueNodeAddress dead : nodes.subList(1, 5)) {
+      downNodes = Set.of(dead);
+
+      QueueMembership membership =
+          applyPossibleSteps(
+              QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId()));
+
+      assertThat(membership.listHolders(0))
+          .extracting(QueueMember::address)
+          .hasSize(3)
+          .doesNotContain(dead, nodes.getFirst());
+    }
+  }
+
+  @Test
+  void keepsAllCopiesWhileTooFewStayingHoldersAreReady() {
+    nodes = createNodes(0, 1, 2, 3, 4);
+    downNodes = Set.of(nodes.get(3), nodes.get(4));
+
+    QueueMembership membership =
+        applyPossibleSteps(
+            QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId()));
+
+    assertThat(membership.listHolders(0)).hasSize(5);
+  }
+
+  @Test
+  void drainsTwoDeadNodesOfFive() {
+    nodes = createNodes(0, 1, 2, 3, 4);
+    downNodes = Set.of(nodes.get(3), nodes.get(4));
+    QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
+
+    membership = applyPossibleSteps(membership.drainNode(nodes.get(3).getBookieId()));
+    assertThat(membership.listHolders(0))
+        .extracting(QueueMember::address)
+        .isEqualTo(nodes.subList(0, 3));
+
+    assertCopyCount(applySteps(membership.drainNode(nodes.get(4).getBookieId())), 3);
+  }
+
+  @Test
+  void givesNoHostAMajorityAsNodesJoinAndLeave() {
+    nodes = createNodes(0, 1, 2, 0, 0, 1);
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 3), 1);
+
+    membership = applySteps(membership.addNode(nodes.get(3)).addNode(nodes.get(4)));
+    assertOneCopyPerHost(membership);
+    membership = applySteps(membership.addNode(nodes.get(5)));
+    assertCopyCount(membership, 5);
+    membership = applySteps(membership.drainNode(nodes.get(1).getBookieId()));
+
+    assertOneCopyPerHost(membership);
+  }
+
+  @Test
+  void doesNotGrowWhileTheReadyNodesWouldGiveAHostAMajority() {
+    nodes = createNodes(0, 1, 2, 1, 0, 0);
+    downNodes = Set.of(nodes.get(3));
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 4), 1);
+
+    assertOneCopyPerHost(applySteps(membership.addNode(nodes.get(4)).addNode(nodes.get(5))));
+  }
+
+  @Test
+  void keepsThreeCopiesIfFourOfSixNodesShareAHost() {
+    nodes = createNodes(0, 1, 2, 0, 0, 0);
+
+    assertOneCopyPerHost(applySteps(QueueMembership.createInitial(1, nodes, 1)));
+  }
+
+  @Test
+  void keepsTheCopiesOfASiteThatWasCreatedWithFiveNodes() {
+    nodes = createNodes(0, 1, 2, 0, 0);
+
+    assertCopyCount(applySteps(QueueMembership.createInitial(1, nodes, 1)), 5);
+  }
+
+  /** Returns a site of five nodes whose log has got its fourth holder, the node at index 3. */
+  private QueueMembership createGrowingMembership() {
+    nodes = createNodes(0, 0, 0, 0, 0);
+    QueueMembership membership =
+        QueueMembership.createInitial(1, nodes.subList(0, 3), 1)
+            .addNode(nodes.get(3))
+            .addNode(nodes.get(4));
+    for (QueueMember member : membership.members()) {
+      membership = membership.withMember(member.withState(QueueMember.State.ACTIVE));
+    }
+    return membership.withHolders(0, membership.members().stream().limit(4));
+  }
+
+  @Test
+  void addsAFifthHolderAfterTheFourthHasFailed() {
+    QueueMembership membership = createGrowingMembership();
+    downNodes = Set.of(nodes.get(3));
+
+    assertThat(applyPossibleSteps(membership).listHolders(0)).hasSize(5);
+  }
+
+  @Test
+  void isNotStableWithFourVoters() {
+    QueueMembership membership = createGrowingMembership();
+    membership = membership.withMember(membership.members().get(3).withVoter(true));
+    downNodes = Set.of(nodes.get(4));
+
+    membership = applyPossibleSteps(membership);
+    assertThat(membership.stable()).isFalse();
+    downNodes = Set.of();
+
+    assertCopyCount(applySteps(membership), 5);
+  }
+
+  private static void assertOneCopyPerHost(QueueMembership membership) {
+    assertThat(membership.listHolders(0))
+        .extracting(holder -> holder.address().host())
+        .containsExactlyInAnyOrder("host-0", "host-1", "host-2");
+    assertThat(listVoterHosts(membership)).containsExactlyInAnyOrder("host-0", "host-1", "host-2");
   }
 
   private static void assertCopyCount(QueueMembership membership, int expectedCount) {
