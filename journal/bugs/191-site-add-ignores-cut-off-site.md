@@ -12,3 +12,6 @@ The new site itself still serves meanwhile: it is as current as the others, and 
 **Cost.** The command waits for the end of such a cut.
 
 **Test.** `SiteCommandFaultTest.checkPrefixRemovalDuringCut` runs the command during its cut.
+
+**A site that had restarted.** A model tester (site recovery) showed that the first fix skipped a cut-off site that was `UNCONFIRMED`. The command now waits for it too, and for one without a leader.
+`SiteChangeProgressTest.newSiteWaitsForASiteThatHasRestarted` covers the choice of the sites.

@@ -85,7 +85,7 @@ public record SiteMembershipAdmin(
       }
       Set<Integer> origins =
           fetchReports(others).entrySet().stream()
-              .filter(entry -> entry.getValue().hasJoined())
+              .filter(entry -> entry.getValue().mayHaveWrites())
               .map(Map.Entry::getKey)
               .collect(Collectors.toSet());
       AdditionProgress progress = new AdditionProgress(client, origins, onProgress);

@@ -165,4 +165,12 @@ public record SiteReport(
             ? String.format(Locale.ROOT, " (%d%%)", (int) (100 * progress))
             : "");
   }
+
+  /** Returns true if every partition has joined, or may have and has since been restarted. */
+  boolean mayHaveWrites() {
+    return partitions.stream()
+        .map(PartitionReport::state)
+        .allMatch(
+            state -> state.hasJoined() || state == State.UNCONFIRMED || state == State.LEADERLESS);
+  }
 }

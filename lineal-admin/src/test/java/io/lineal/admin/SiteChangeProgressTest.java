@@ -35,6 +35,14 @@ class SiteChangeProgressTest {
   }
 
   @Test
+  void newSiteWaitsForASiteThatHasRestarted() {
+    assertThat(List.of(State.values()))
+        .filteredOn(state -> createReport(createPartition(0, state, WITHOUT_NORTH)).mayHaveWrites())
+        .contains(State.SERVING, State.UNCONFIRMED, State.LEADERLESS)
+        .doesNotContain(State.JOINING, State.COPYING, State.RETIRED, State.REMOVED);
+  }
+
+  @Test
   void takeoverWaitsForAServingSiteButNotForACopyingOne() {
     SiteReport west = createReport(createTakenOver(0, State.SERVING, Step.ADOPTING));
 

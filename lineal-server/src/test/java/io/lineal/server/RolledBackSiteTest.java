@@ -3,6 +3,7 @@ package io.lineal.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
 import io.lineal.config.ClusterConfig;
@@ -31,28 +32,48 @@ class RolledBackSiteTest {
       cluster.startAll();
       long version = writePassword(cluster, "new");
 
-      restartOnCopies(cluster);
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(
-              () -> {
-                String status = cluster.getStatus(0).toString();
-                assertThat(status).doesNotContain("\"ready\":true");
-                return status.contains("\"LOST\"");
-              });
-
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .ignoreExceptions()
-          .until(
-              () -> {
-                var _ =
-                    cluster.getClient(0).getAdmin().runCommandAsync(0, new RebuildSite()).join();
-                return cluster.getStatus(0).get("ready").asBoolean();
-              });
-      assertThat(cluster.getClient(0).get("user").getString("password")).isEqualTo("new");
-      assertThat(writePassword(cluster, "newest")).isGreaterThan(version);
+      assertCopiesNeedARebuild(cluster, version);
     }
+  }
+
+  @Test
+  void copiesFromBeforeTheSiteServedNeedARebuildToo() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 2, 1, 1);
+    try (TestCluster cluster = new TestCluster(config)) {
+      cluster.startQueue(0);
+      cluster.startNode(0);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.getStatus(0).at("/replicas/0/position").asLong() > 0);
+      cluster.stopAll();
+      copyDisks(config);
+      cluster.startAll();
+
+      assertCopiesNeedARebuild(cluster, writePassword(cluster, "new"));
+    }
+  }
+
+  private void assertCopiesNeedARebuild(TestCluster cluster, long version) throws IOException {
+    restartOnCopies(cluster);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> {
+              JsonNode status = cluster.getStatus(0);
+              assertThat(status.get("ready").asBoolean()).isFalse();
+              return status.at("/replicas/0/site_condition/state").asText().equals("LOST");
+            });
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              var _ = cluster.getClient(0).getAdmin().runCommandAsync(0, new RebuildSite()).join();
+              return cluster.getStatus(0).get("ready").asBoolean();
+            });
+    assertThat(cluster.getClient(0).get("user").getString("password")).isEqualTo("new");
+    assertThat(writePassword(cluster, "newest")).isGreaterThan(version);
   }
 
   /** The copies lack no write, but site 1 has seen a later epoch than they have. */

@@ -158,14 +158,13 @@ public record Member(
   }
 
   /**
-   * F12: returns true if another site knows more of this serving log than the log has. That site
-   * has the entry {@code view} and the mutations up to {@code importedSequence}.
+   * F12: returns true if another site knows more of this log than the log has. That site has the
+   * entry {@code view} and the mutations up to {@code importedSequence}.
    */
   public boolean isRolledBack(long lastSequence, Member view, long importedSequence) {
-    return isServing()
-        && isSameIncarnation(view)
+    return isSameIncarnation(view)
         && view.isActive()
-        && (view.revision > revision || importedSequence > lastSequence);
+        && (view.revision > revision || (isServing() && importedSequence > lastSequence));
   }
 
   /** Returns the sequence that the incarnation starts from. Earlier ones have only lower ones. */

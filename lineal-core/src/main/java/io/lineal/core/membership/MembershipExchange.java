@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * SERVING    --no replica can replay; site rebuild-->         EXPORTING  (TrimmedLogRecovery)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
  * REBUILDING --the records are merged and reissued-->         SERVING    (Rebuilder)
- * SERVING    --one has more of this log; F12-->               JOINING, with a new log ID
+ * any        --one has more of this log; F12-->               JOINING, with a new log ID
  * SERVING    --one has a later incarnation; F10-->            RETIRED
  * </pre>
  */
@@ -118,8 +118,8 @@ final class MembershipExchange {
           status.site());
       membership.setOwnMember(own.withLogId(createOtherLogId(own)).withPhase(Phase.JOINING));
     }
-    return membership.getCommitted().getMember(origin).isServing()
-        && membership.getOwnMember().phase() == Phase.JOINING;
+    Member committed = membership.getCommitted().getMember(origin);
+    return committed.isKnown() && committed.logId() != membership.getOwnMember().logId();
   }
 
   /**
