@@ -24,3 +24,7 @@ A site that restarts whole while a proposal names it waits until the proposer wi
 ## Tests
 
 `UnconfirmedSiteScenarioTest.answerOfASiteThatHasFallenSilentDoesNotCount` and `openProposalOfATakeoverConfirmsNeitherSide`. Both failed before the fix.
+
+## A failed attempt
+
+The first fix let answers age in every phase. A site that was cut off near the end of its rebuild then stayed `UNCONFIRMED`, which `RebuildScenarioTest` showed. Answers now age only in a serving log.

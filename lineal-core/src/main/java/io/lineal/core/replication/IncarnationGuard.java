@@ -130,12 +130,15 @@ public final class IncarnationGuard {
     if (clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS) {
       awaitingAnswer = false;
     }
-    answersBySite.values().removeIf(this::isOutdated);
     // An outdated membership may lack voters, so a confirmation by its answers must not last.
     confirmed |=
         hasCurrentMembership.getAsBoolean()
             && replica.state().isServing()
             && isConfirmedByAnswers();
+    // A rebuild keeps its answers, because it can end during a cut and has not stopped.
+    if (replica.state().isServing()) {
+      answersBySite.values().removeIf(this::isOutdated);
+    }
     if (clock.getNanosSince(nextQueryNanos) >= 0 && !isReplaced()) {
       nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
       SiteSet sites =
