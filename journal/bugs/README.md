@@ -8,35 +8,28 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | Bug | What happens | State |
 | --- | --- | --- |
 | [10](010-rolled-back-journal-votes.md) | A rolled-back journal votes | partly fixed |
-| [14](014-unreadable-sector-stops-queue-node.md) | One unreadable sector stops a queue node at every start | partly fixed |
-| [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | open |
-| [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes fails requests at ready nodes | open |
+| [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | partly fixed |
+| [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | partly fixed |
+| [29](029-redis-retry-overwrites-later-write.md) | A stock client's retry of TRYAGAIN overwrites its later write | partly fixed |
 | [47](047-start-with-wrong-clocks.md) | Nodes that start with a clock ahead delete by it | partly fixed |
 | [58](058-generation-reused-from-other-directory.md) | A generation was used twice from two backup directories | partly fixed |
-| [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | open |
+| [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | partly fixed |
 | [86](086-clones-and-old-copies-of-queue-disks.md) | Clones, old copies and swapped queue disks | partly fixed |
 | [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | partly fixed |
-| [88](088-imports-by-reference-lose-writes.md) | Imports by reference lose writes that other sites had | partly fixed |
-| [89](089-logs-of-first-release.md) | Logs of 0.1.0 let a rebuild reuse versions, or revive a purged key | open |
-| [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | open |
+| [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | partly fixed |
 | [91](091-unexplained-stalls-under-load.md) | Unexplained stalls under load | open |
-| [92](092-waits-and-needless-copies.md) | Long waits and needless copies | open |
+| [92](092-waits-and-needless-copies.md) | Long waits and needless copies | partly fixed |
 | [93](093-limits-from-failed-runs.md) | Limits that were documented after failed runs | open |
 | [94](094-slow-failovers-and-successors.md) | Slow successors and slow failovers | open |
-| [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | open |
-| [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | open |
+| [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | partly fixed |
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
-| [98](098-checks-loosened-after-failures.md) | Checks that were loosened after a failure | partly fixed |
-| [99](099-test-retries-hide-failures.md) | Retries in tests hide failures | open |
 | [100](100-gaps-in-test-coverage.md) | Gaps in the coverage of the tests | partly fixed |
-| [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | open |
-| [104](104-altered-expiry-deletes-record.md) | One altered expiry time deletes the record at every replica | open |
-| [170](170-future-entries-stop-erasure.md) | Entries written under a clock that was ahead stopped the erasure of the log | partly fixed |
-| [173](173-retry-reports-other-master.md) | A retried write reports a later version's master site | open |
-| [178](178-rebuild-command-in-closed-cluster.md) | `site rebuild` reports a failure in a cluster that is closed for a restore | open |
-| [179](179-write-overtakes-shed-write.md) | A Redis write can overtake a shed write to the same key | open |
+| [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
+| [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
+| [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | open |
+| [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | open |
 
-## Fixed
+## Fixed or refuted
 
 | Bug | What happens | State |
 | --- | --- | --- |
@@ -52,6 +45,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [11](011-zero-filled-zookeeper-log.md) | A zero-filled newest ZooKeeper log on two nodes ends the site | fixed |
 | [12](012-kill-or-chown-makes-disk-a-copy.md) | A kill during a start, or `chown -R`, makes a disk count as a copy | fixed |
 | [13](013-running-node-keeps-damaged-zookeeper-log.md) | A running node's damaged ZooKeeper log is never repaired | fixed |
+| [14](014-unreadable-sector-stops-queue-node.md) | One unreadable sector stops a queue node at every start | fixed |
 | [15](015-votes-stay-on-one-host.md) | After a drain, two of three votes stay on one host | fixed |
 | [16](016-downgrade-deletes-converted-stores.md) | One start of 0.1.0 on upgraded directories deleted every record | fixed |
 | [17](017-two-site-write-without-effect.md) | A `SITES 2` write that changed nothing was answered by one site | fixed |
@@ -61,11 +55,9 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [22](022-field-names-exhaust-heap.md) | Reads that name many fields exhausted the heap | fixed |
 | [23](023-descriptor-limit-frees-buffers.md) | At the descriptor limit, a buffer was freed off its shard | fixed |
 | [24](024-any-read-ignores-timeout.md) | An `ANY` read at a standby whose disk hangs ignores its timeout | fixed |
-| [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | fixed |
 | [26](026-committed-increment-refused.md) | A committed increment was reported as refused | fixed |
 | [27](027-queued-redis-write-outlives-deadline.md) | A queued Redis write starts after its client has gone | fixed |
 | [28](028-hdel-is-two-writes.md) | HDEL of the last field is two writes | fixed |
-| [29](029-redis-retry-overwrites-later-write.md) | A stock client's retry of TRYAGAIN overwrites its later write | fixed |
 | [30](030-write-overtakes-refusal.md) | A write overtakes a repeated refusal, or one that was sent while it was in the socket | fixed |
 | [31](031-login-cookie-goes-backwards.md) | The login example undid a change if two requests overlapped | fixed |
 | [32](032-refusal-resets-session.md) | A 503, 414 or 431 returns an empty session token | fixed |
@@ -79,6 +71,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [40](040-foreign-token-at-starting-site.md) | A starting site accepted a foreign token | fixed |
 | [41](041-unpaired-surrogate.md) | Text with an unpaired surrogate was stored altered | fixed |
 | [42](042-read-burst-stalls-client.md) | Reads with many field names stalled the client | fixed |
+| [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes failed requests at ready nodes | fixed |
 | [44](044-wrong-clock-at-one-site.md) | One site that restarted with clocks ahead deleted records everywhere | fixed |
 | [45](045-time-to-live-starts-in-the-past.md) | A site that restarted with clocks behind wrote expired records | fixed |
 | [46](046-restart-after-clock-jump.md) | After a jump of all clocks, a new replica deleted records at once | fixed |
@@ -118,8 +111,14 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [82](082-power-loss-undoes-identity-remove.md) | A power loss undid `identity remove` | fixed |
 | [83](083-write-right-changes-closed-cluster.md) | The `write` right alone changed a cluster that was closed for a restore | fixed |
 | [84](084-refusals-not-audited.md) | Some refused moves, imports and backups were not audited | fixed |
+| [88](088-imports-by-reference-lose-writes.md) | Imports by reference lose writes that other sites had | fixed |
+| [89](089-logs-of-first-release.md) | Logs of 0.1.0 let a rebuild reuse versions, or revive a purged key | fixed |
+| [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | fixed |
+| [98](098-checks-loosened-after-failures.md) | Checks that were loosened after a failure | fixed |
+| [99](099-test-retries-hide-failures.md) | Retries in tests hide failures | fixed |
 | [101](101-outdated-file-drains-other-site.md) | `site drain` with an outdated file drains another site | fixed |
 | [102](102-site-on-earlier-disk-copies.md) | A site that starts on earlier copies of its disks forks records | fixed |
+| [104](104-altered-expiry-deletes-record.md) | One altered expiry time deletes the record at every replica | fixed |
 | [105](105-invalid-certificate-file-blocks-failover.md) | An invalid certificate file that a node ignores blocks its next failover | fixed |
 | [106](106-expired-certificate-resumes-session.md) | An expired node certificate kept its rights through TLS resumption | fixed |
 | [107](107-old-backup-pass-restores-past-time.md) | With a backup of 0.1.0, `restore --resume --time T` kept writes from after T | fixed |
@@ -132,26 +131,66 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [141](141-slow-consumers-take-all-pull-slots.md) | Eight slow consumers took all pull slots of a partition | fixed |
 | [142](142-encoding-column-skips-quote-check.md) | Stray quotes joined rows silently in a CSV file with a `lineal_encoding` column | fixed |
 | [143](143-import-fails-at-drained-site.md) | `import` failed at a drained site | fixed |
+| [170](170-future-entries-stop-erasure.md) | Entries written under a clock that was ahead stopped the erasure of the log | fixed |
 | [171](171-one-site-clock-jump-halves-time-to-live.md) | With two sites, one site's clock jump halved its times to live | fixed |
 | [172](172-connect-redis-cannot-clear.md) | connect-redis cannot clear or list more than 2,063 sessions | fixed |
+| [173](173-retry-reports-other-master.md) | A retried write reports a later version's master site | fixed |
 | [174](174-slow-watch-never-ends-during-cut.md) | `watch --until-current` did not end during a cut if its reader was slower than the writes | fixed |
 | [175](175-fields-builder-keeps-arrays.md) | `FieldsBuilder` kept its caller's arrays | fixed |
 | [176](176-retired-site-confirms-old-nodes.md) | A retired site confirms the old nodes of another one | fixed |
 | [177](177-copy-ends-beyond-history.md) | A slow standby could need a second copy directly after its first | fixed |
+| [178](178-rebuild-command-in-closed-cluster.md) | `site rebuild` reports a failure in a cluster that is closed for a restore | fixed |
+| [179](179-write-overtakes-shed-write.md) | A Redis write could overtake a shed write to the same key | fixed |
+| [180](180-import-limit-overshoots.md) | The limit on imports overshoots, and delays local writes for twice its target | fixed |
+| [181](181-copy-page-exceeds-message-limit.md) | A copy page with several hot keys exceeds the message limit | fixed |
+| [182](182-damage-beyond-repair-limit-waits.md) | Beyond 1,024 repairs, damage waits until it is read or cleaned | fixed |
+| [183](183-relocation-trusts-old-checkpoint.md) | A relocation trusts the checkpoint of an old disk | fixed |
+| [184](184-provisional-deletion-limit-stays-behind.md) | A deletion limit that started on a wrong clock stays behind | fixed |
+| [190](190-snapshot-omits-overwritten-tombstone.md) | A feed's snapshot omits a tombstone whose next version it delivers | fixed |
+| [191](191-site-add-ignores-cut-off-site.md) | `site add` returns while a cut-off site's writes are missing | fixed |
+| [192](192-new-site-lacks-taken-over-site.md) | A site that is added after a takeover may never know the lost site | fixed |
+| [193](193-successor-is-far-behind.md) | A takeover can choose a successor that is far behind | fixed |
+| [194](194-new-node-confirms-old-node.md) | A new node of a rebuilt site confirms an old one | fixed |
+| [195](195-lost-insert-stays-on-disk.md) | A lost insert stays on the disk for ever | fixed |
+| [200](200-deleted-zookeeper-files-count-as-empty-history.md) | A running queue node takes its deleted ZooKeeper files for an empty history | fixed |
+| [201](201-resumed-queue-node-is-ready.md) | A resumed queue node is ready without a quorum | fixed |
+| [202](202-full-journals-stop-a-site.md) | A site whose journals have filled never accepts writes again | fixed |
+| [203](203-direct-io-fallback.md) | The journal falls back to the page cache after any error | refuted |
+| [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | fixed |
+| [205](205-zookeeper-keeps-500-large-changes.md) | ZooKeeper's last 500 changes can fill a queue node's heap | fixed |
+| [210](210-certificate-of-another-host.md) | A node adopted the certificate of another host, and stayed ready after its own had expired | fixed |
+| [211](211-replaced-security-file-changes-owner.md) | `identity remove` by another user left a file that the nodes could not read | fixed |
+| [212](212-set-nx-overwrites-live-key.md) | `SET NX` overwrote a key that was live at its master | fixed |
+| [213](213-hdel-deletes-for-restricted-identity.md) | An identity with excluded fields deleted a record with `HDEL` | fixed |
+| [214](214-partial-token-list.md) | A 431 returned a token that covered only some of the request's | fixed |
+| [215](215-write-follows-refused-retry.md) | A pipelined write ran after a refused retry to its key | fixed |
+| [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | fixed |
+| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | fixed |
+| [218](218-scan-skips-cluster-check.md) | A client of another cluster could scan, pull and send admin commands | fixed |
+| [220](220-last-entry-keeps-erased-values.md) | The last entry of an idle log was never trimmed | fixed |
+| [221](221-feed-counts-idle-time-as-outage.md) | `ChangeFeed` counted its consumer's idle time as an outage | fixed |
+| [222](222-import-refuses-rows-of-former-site.md) | An export from before `site remove` could not be imported whole | fixed |
+| [223](223-csv-export-of-first-release-cannot-resume.md) | An interrupted CSV export of 0.1.0 could not be resumed | fixed |
+| [224](224-feed-stalls-at-unreadable-log.md) | A feed whose origin could not read its log got empty batches for ever | fixed |
+| [225](225-upgrade-with-wrong-clock-deletes-records.md) | At the first start after an upgrade, a site with clocks ahead deleted its records everywhere | fixed |
+| [226](226-unconfirmed-clock-doubles-increments.md) | While the expiry clock was unconfirmed, a retried increment was applied twice | fixed |
+| [227](227-restore-closes-cluster-with-drained-site.md) | `restore` closed a cluster that had a drained site | fixed |
+| [230](230-unconfirmed-writes-hide-a-rollback.md) | An unconfirmed leader's writes hide a rollback | fixed |
+| [231](231-joining-site-completes-a-majority.md) | Sites that stopped during a `site add` confirm each other after their takeover | fixed |
+| [232](232-rolled-back-epoch-stops-replication.md) | A partition whose disk copies lack only epochs never replicates again | fixed |
+| [233](233-outdated-answers-confirm-a-site.md) | An outdated answer confirms a site that may have been taken over | fixed |
+| [234](234-disk-copies-from-before-a-site-served.md) | Disk copies from during a rebuild or an addition are not detected | fixed |
 
 ## Leads
 
 Suspicions from reading, or seen once. None has been shown or refuted, unless it says so.
 
-- **Queue.** `DirectIo.openForWriting` falls back to the page cache after any error. ZooKeeper's last 500 placements can fill a heap, and a chain reaches its 1 MB at 65,000 epochs.
-  A running node whose ZooKeeper files were all deleted does not repair them. With `queue.max_size` above the disks' size, a site did not accept writes again after its journals had filled (seen once on each build).
-- **Replicas.** `Repairer` can copy from a replica that a suspect has just fed. `ReplicaRunner.publishState` trusts an old disk's checkpoint. A site behind a cut link can copy for ever (`Importer.needsCopy`).
-  A page with hot keys can exceed 16 MiB. `Recovery.READ_BYTES` is outside every budget. `WriteExpiry` may forget the write IDs of a local copy early. Refuted: `verify` does name a raised sequence.
-- **Clients.** One client's large reads, or reads with many field names, get others refused. Spring Session's `changeSessionId` needs `RENAME`. A write that waited in its sender's buffer gets a new timeout.
-- **Expiry.** At three sites, one that starts ahead may lengthen times to live; at two it did not. A log's last entry keeps erased bytes. With one site and `replicas = 1`, a node confirms its own wrong clock.
-  Two sites that start together, one with clocks behind, serve expired records. An unconfirmed clock deletes before a replacement that may then be refused. A clock difference of 10 s may make `status` exit with 1.
-- **Backups and feeds.** A feed whose origin cannot read its log gets empty batches for ever. `ChangeFeed` counts its consumer's idle time as an outage. An export from before `site remove` cannot be imported whole (seen once).
-  A rebuild just after a restore has closed the cluster may count as a client's write.
-- **Sites.** `site add` can return while a cut-off site's writes are missing. `Placement.addSite` never learns a taken-over site. `selectSuccessor` can choose a survivor that is far behind. `removeSite` after `REBUILDING` leaves a nameless member.
-  Takeovers and rebuilds test the current `replication.imports`, although the log may have older references. An old node that reaches a new node of its rebuilt site may be confirmed. A single site that adds two at once and loses both cannot drop them.
-- **Security.** A node adopts a certificate that names another host, and stays ready after its own has expired. `identity remove` by another user can leave a file that the nodes cannot read.
+- **Queue.** The recovery of a trimmed log ignores `committed-positions`. Just after a log changes its number of copies, its last ledger can be on fewer nodes than `CatchUpRule` assumes. The reclaimer may use the reserve of a full disk.
+  A running node whose whole ZooKeeper directory was deleted exited (seen once). Two sites with full journals at once were not tried. A ZooKeeper handle that never connected keeps the old CA.
+- **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). The cleaner may make an unreadable delta permanent. `checkpointTakeover` tests a setting that has no effect, which may cost a copy.
+- **Clients.** Spring Session's `changeSessionId` needs `RENAME`, which does not exist. `PendingRetries` counts identical pipelined writes as one. `ScanCoverage` may miss a leader in a node's first minute. `KeyedQueue`'s futures are in no budget.
+  For an identity with excluded fields, `SET NX` fails on a hash whose last visible field it has deleted. No node can listen on IPv6 (seen once). Nodes are not ready for up to 150 ms at each handover.
+- **Expiry.** While all clocks are back by more than `feed.retention_time`, feeds may lose their retention. A clock error of almost exactly 2 s may make log time run fast. A node that restarts at a cut-off site with wrong clocks may keep an offset.
+- **Backups and feeds.** `import` may reject a removed site's rows during a failover, and misses a drain that `UNCONFIRMED` hides. A backup after `site remove` and a restart skipped times within the retention (seen once).
+- **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `site confirm` exits with 0 without acting in a closed cluster. A takeover skips its check if one named site was already taken over. A command to an empty joining site got no answer (seen once).
+  If a fourth ZooKeeper voter dies before the surplus one is removed, the site needs three of four votes.
