@@ -30,6 +30,13 @@ Rejected on paper: only reporting both nodes as not ready, which turns half of t
 
 The first version left one end of a single cut link ready. It asked whether the third node was healthy, which needs the leaders that this end cannot hear. It now asks only whether that node's replicas are impaired.
 
+A model tester then showed three more faults on real processes:
+
+- With a cut in one direction, the node that heard everybody but reached nobody was the only ready one, which was worse than before. Hearing a node shows that it reaches this one, and a front end needs the reverse.
+  Announcements now also list their senders, and `OneWayCuts` drops the messages of a node that has not listed this one for 2 s. The cut is then symmetric, and the rules above apply.
+- An isolated node became ready again once its replicas had been relocated, because all of none are healthy. A node without replicas now needs every leader.
+- After a minute of one cut link, both ends took each other for failed, and relocated each other's replicas for ever. A node that a reachable one hears no longer counts as failed.
+
 ## Result
 
 Both original cases have no failed write at a ready node. Two idle nodes changed leaders three times in the first 8 s, and not in the next 16 s. With writes at the higher node alone, that node took both partitions within 1 s. Each case healed within 8 s.
@@ -43,9 +50,9 @@ Both original cases have no failed write at a ready node. Two idle nodes changed
 ## Cost
 
 A cut that outlasts 1 s now costs a failover, which can leave some writes unknown, and one side takes all the load. A Java client that reaches only the other side loses the partitions that it could use before.
-`node_message` 3 has the list of heard nodes.
+`node_message` 3 has the lists of heard nodes and of senders.
 
 ## Test
 
-`CutPolicyTest` (the rule), `CutWithinSiteScenarioTest` (the replicas, in the simulator), and `SiteViewTest.readyNodeKnowsTheLeaderOfEveryPartition` and `nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth`.
+`CutPolicyTest` and `OneWayCutsTest` (the rules), `CutWithinSiteScenarioTest` (the replicas, in the simulator), and `SiteViewTest.readyNodeKnowsTheLeaderOfEveryPartition` and `nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth`, with the two tests after it.
 No test in CI cuts real processes and checks readiness.

@@ -216,7 +216,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
               config.partitionCount() - 1));
     }
     ReplicaRunner replica = replicas.findReplica(partition);
-    if (replica != null) {
+    if (replica != null && !monitor.isCutOneWay(node)) {
       replica.submitMessage(
           node, decodeMessage(frame), reply -> returnPath.accept(new PeerFrame(partition, reply)));
     }

@@ -1,5 +1,7 @@
 package io.lineal.server.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +18,7 @@ import java.util.stream.Collectors;
 final class Announcements {
   static final Duration TICK = Duration.ofMillis(100);
 
-  private static final int UNREACHABLE_TICKS = 5;
+  static final int UNREACHABLE_TICKS = 5;
 
   /** Nodes notice a failure or a start at different times, which is no cut. */
   private static final int PARTIAL_CUT_TICKS = 10;
@@ -29,6 +31,9 @@ final class Announcements {
     Set<Integer> heardNodes = Set.of();
     long silentTicks = UNREACHABLE_TICKS;
     long partialCutTicks;
+
+    /** The part of the silence during which a reachable node still heard this one. */
+    long indirectTicks;
 
     boolean isReachable() {
       return silentTicks < UNREACHABLE_TICKS;
@@ -54,6 +59,7 @@ final class Announcements {
     }
     boolean changed = entry.silentTicks >= UNREACHABLE_TICKS || !states.equals(entry.states);
     entry.silentTicks = 0;
+    entry.indirectTicks = 0;
     entry.states = states;
     entry.heardNodes = Set.copyOf(announcement.heardNodes());
     return changed;
@@ -74,9 +80,19 @@ final class Announcements {
     boolean changed = false;
     for (Entry entry : entries.values()) {
       entry.silentTicks++;
-      changed |= entry.silentTicks == UNREACHABLE_TICKS || entry.silentTicks == failedTicks;
+      changed |=
+          entry.silentTicks == UNREACHABLE_TICKS
+              || entry.silentTicks - entry.indirectTicks == failedTicks;
     }
     Set<Integer> heardBySide = listHeardBySide();
+    // Both ends of one cut link would otherwise relocate each other's replicas.
+    for (int node : heardBySide) {
+      Entry entry = requireNonNull(entries.get(node));
+      if (!entry.isReachable()) {
+        changed |= hasFailed(entry);
+        entry.indirectTicks = entry.silentTicks;
+      }
+    }
     for (Entry entry : entries.values()) {
       boolean wasPartlyCut = entry.partialCutTicks >= PARTIAL_CUT_TICKS;
       boolean missesNode = entry.isReachable() && !entry.heardNodes.containsAll(heardBySide);
@@ -84,6 +100,10 @@ final class Announcements {
       changed |= wasPartlyCut != (entry.partialCutTicks >= PARTIAL_CUT_TICKS);
     }
     return changed;
+  }
+
+  private boolean hasFailed(Entry entry) {
+    return entry.silentTicks - entry.indirectTicks >= failedTicks;
   }
 
   Set<Integer> getMembers() {
@@ -132,7 +152,7 @@ final class Announcements {
                     statesByPartition
                         .computeIfAbsent(state.partition(), _ -> new TreeMap<>())
                         .put(node, state));
-          } else if (entry.silentTicks >= failedTicks) {
+          } else if (hasFailed(entry)) {
             failedNodes.add(node);
           }
         });

@@ -17,8 +17,14 @@ import java.util.List;
 public sealed interface NodeMessage {
   int VERSION = 3;
 
-  /** The sender's replicas, and the nodes that it hears. Sent to every node of its site. */
-  record Announcement(List<ReplicaState> states, List<Integer> heardNodes) implements NodeMessage {}
+  /**
+   * The sender's replicas, sent to every node of its site.
+   *
+   * @param heardNodes the nodes whose announcements it accepts
+   * @param senders also has those whose announcements it drops; see {@link OneWayCuts}
+   */
+  record Announcement(List<ReplicaState> states, List<Integer> heardNodes, List<Integer> senders)
+      implements NodeMessage {}
 
   /** The partitions that the sender leads, sent to its site's coordinator. */
   record Loads(List<PartitionLoad> loads) implements NodeMessage {}
@@ -52,6 +58,7 @@ public sealed interface NodeMessage {
         output.writeByte(0);
         MetadataEncoding.writeList(output, announcement.states(), ReplicaState::write);
         MetadataEncoding.writeList(output, announcement.heardNodes(), DataOutput::writeInt);
+        MetadataEncoding.writeList(output, announcement.senders(), DataOutput::writeInt);
       }
       case Loads loads -> {
         output.writeByte(1);
@@ -75,6 +82,7 @@ public sealed interface NodeMessage {
       case 0 ->
           new Announcement(
               MetadataEncoding.readList(input, ReplicaState::read),
+              MetadataEncoding.readList(input, DataInput::readInt),
               MetadataEncoding.readList(input, DataInput::readInt));
       case 1 -> new Loads(MetadataEncoding.readList(input, PartitionLoad::read));
       case 2 ->

@@ -29,6 +29,7 @@ public final class SiteMonitor {
   private final PushPacer pushPacer;
   private final Announcements announcements;
   private final CutPolicy cutPolicy;
+  private final OneWayCuts oneWayCuts = new OneWayCuts();
   private final Map<Integer, Long> leaderAnnouncementNanos = new ConcurrentHashMap<>();
   private final Set<Integer> stalledShards = ConcurrentHashMap.newKeySet();
   private Placement placement;
@@ -89,6 +90,13 @@ public final class SiteMonitor {
     return cutDecision.keepsLeaders();
   }
 
+  /**
+   * H5: returns true if the messages of {@code node} must be dropped. May be called on any thread.
+   */
+  public boolean isCutOneWay(int node) {
+    return oneWayCuts.isCut(node);
+  }
+
   /** H5: notes that a client reaches this node. May be called on any thread. */
   public void recordClientInput() {
     // Every request calls this, so a write each time would contend for the cache line.
@@ -141,6 +149,10 @@ public final class SiteMonitor {
   }
 
   void handleAnnouncement(int node, NodeMessage.Announcement announcement) {
+    oneWayCuts.handleAnnouncement(node, announcement.senders().contains(self.id()));
+    if (oneWayCuts.isCut(node)) {
+      return;
+    }
     long nowNanos = System.nanoTime();
     announcement.states().stream()
         .filter(ReplicaState::leader)
@@ -162,6 +174,7 @@ public final class SiteMonitor {
   }
 
   private void handleTick() {
+    oneWayCuts.advanceTick();
     refreshViewIf(announcements.advanceTick());
     cutDecision =
         cutPolicy.computeDecision(hasClientInput, SiteNames.countSites(placement.siteNames()) > 1);
@@ -192,7 +205,8 @@ public final class SiteMonitor {
             .map(state -> isShardStalled(state.partition()) ? state.markUnhealthy() : state)
             .toList();
     NodeMessage.Announcement announcement =
-        new NodeMessage.Announcement(states, List.copyOf(announcements.listReachableNodes()));
+        new NodeMessage.Announcement(
+            states, List.copyOf(announcements.listReachableNodes()), oneWayCuts.listSenders());
     localStatesChanged |= announcements.put(self.id(), announcement);
     refreshViewIf(localStatesChanged);
     PeerFrame frame = announcement.toFrame();

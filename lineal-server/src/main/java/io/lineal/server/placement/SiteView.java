@@ -117,8 +117,10 @@ public record SiteView(
         && listRequiredStates(node).stream().allMatch(state -> state.readable() && state.healthy());
   }
 
+  /** A node without replicas has no standby whose impairment would show that it is isolated. */
   private boolean isHealthy(int node) {
     return getReachableNodes().contains(node)
+        && !(listRequiredStates(node).isEmpty() && leaders.contains(NO_LEADER))
         && listRequiredStates(node).stream()
             .allMatch(state -> state.readable() && state.healthy() && hasLeader(state));
   }

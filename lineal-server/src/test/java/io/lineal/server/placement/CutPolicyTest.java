@@ -76,7 +76,7 @@ class CutPolicyTest {
     List<Integer> members = List.of(nodes);
     announcements.setMembers(members);
     members.forEach(
-        node -> announcements.put(node, new NodeMessage.Announcement(List.of(), members)));
+        node -> announcements.put(node, new NodeMessage.Announcement(List.of(), members, members)));
     assertThat(runTicks(1, Map.of())).isEqualTo(Decision.PASSIVE);
   }
 
@@ -84,7 +84,8 @@ class CutPolicyTest {
     Decision decision = Decision.PASSIVE;
     for (int tick = 0; tick < tickCount; tick++) {
       heardNodesByNode.forEach(
-          (node, heard) -> announcements.put(node, new NodeMessage.Announcement(List.of(), heard)));
+          (node, heard) ->
+              announcements.put(node, new NodeMessage.Announcement(List.of(), heard, heard)));
       announcements.advanceTick();
       decision = policy.computeDecision(hasClientInput, hasOtherSites);
     }

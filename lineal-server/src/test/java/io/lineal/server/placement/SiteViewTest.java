@@ -88,20 +88,44 @@ class SiteViewTest {
     assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
   }
 
-  /** The view of node 2, which has no replica and does not hear the leader. Node 1 hears both. */
+  /** The view of node 0, which leads and does not hear node 2. Node 1 hears both. */
   @Test
   void nodeThatIsCutFromAnotherIsReadyOnlyIfNoHealthyNodeHearsBoth() {
     ReplicaState standby = new ReplicaState(0, false, 1, true, true, true);
     for (int tick = 0; tick < 10; tick++) {
+      announceStates(0, List.of(0, 1), new ReplicaState(0, true, 1, true, true, true));
       announceStates(1, standby);
-      announceStates(2, List.of(1, 2));
-      assertThat(createView().isReady(2)).isTrue();
+      assertThat(createView().isReady(0)).isTrue();
       announcements.advanceTick();
     }
-    assertThat(createView().isReady(2)).isFalse();
+    assertThat(IntStream.range(0, 3).filter(createView()::isReady)).containsExactly(1);
 
     announceStates(1, standby.markUnhealthy());
+    assertThat(createView().isReady(0)).isTrue();
+  }
+
+  @Test
+  void nodeWithoutAReplicaIsReadyOnlyWhileItKnowsEveryLeader() {
+    announceStates(2);
+    assertThat(createView().isReady(2)).isFalse();
+
+    announceStates(0, new ReplicaState(0, true, 1, true, true, true));
     assertThat(createView().isReady(2)).isTrue();
+  }
+
+  @Test
+  void nodeCountsAsFailedOnlyOnceNoReachableNodeHasHeardItForTheDelay() {
+    for (int tick = 0; tick < 200; tick++) {
+      announceStates(1, List.of(0, 1, 2));
+      announcements.advanceTick();
+    }
+    assertThat(createView().health().failedNodes()).isEmpty();
+
+    announceStates(1, List.of(1));
+    advanceTime(Duration.ofMillis(9900));
+    assertThat(createView().health().failedNodes()).isEmpty();
+    advanceTime(Duration.ofMillis(100));
+    assertThat(createView().health().failedNodes()).contains(0, 2);
   }
 
   @Test
@@ -175,7 +199,9 @@ class SiteViewTest {
   private void announceStates(int node, List<Integer> heardNodes, ReplicaState... states) {
     NodeMessage received =
         NodeMessage.decode(
-            new NodeMessage.Announcement(List.of(states), heardNodes).toFrame().message());
+            new NodeMessage.Announcement(List.of(states), heardNodes, heardNodes)
+                .toFrame()
+                .message());
     announcements.put(node, (NodeMessage.Announcement) received);
   }
 
