@@ -52,16 +52,17 @@ record QueuePlanner(
 
   /**
    * Returns the size that {@code current}, an ensemble or the voters, should have once every node
-   * is ready. It gives no host a new majority. If a host has half of {@code current} already, the
-   * hosts cause no reduction, which would lower the number of node failures that the site
-   * tolerates.
+   * is ready. It gives no host a new majority. Five nodes keep five copies of which a host has a
+   * majority already, because three would tolerate one node failure less.
    */
   private int computeTargetSize(List<QueueMember> current) {
     List<String> hosts = membership.listStayingHosts();
-    int spreadSize = Quorums.computeSpreadCopyCount(hosts);
-    return current.stream().anyMatch(member -> 2 * countOnHost(current, member) >= current.size())
-        ? Math.max(spreadSize, Quorums.computeCopyCount(Math.min(current.size(), hosts.size())))
-        : spreadSize;
+    boolean keepsFiveCopies =
+        hosts.size() == 5
+            && current.size() >= 5
+            && current.stream()
+                .anyMatch(member -> countOnHost(current, member) >= Quorums.getMajority(5));
+    return keepsFiveCopies ? 5 : Quorums.computeSpreadCopyCount(hosts);
   }
 
   /**

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,8 +39,10 @@ final class FirstStartTest {
               });
 
       site.start(ENSEMBLE_MAJORITY);
+      QueueClient client = site.joinClient();
+      site.awaitQuorumOfAll();
 
-      BlockingWriter writer = openLog(site);
+      BlockingWriter writer = site.open(client, PARTITION);
       writer.commit("a");
       assertThat(writer.readTexts()).containsExactly("a");
     }
@@ -72,7 +73,9 @@ final class FirstStartTest {
       site.startAll();
       site.joinClient();
       site.stopNode(1);
-      openLog(site).commit("a");
+      site.awaitQuorum(0, 2, 3);
+      site.awaitReady(0, 2, 3);
+      site.open(site.joinClient(), PARTITION).commit("a");
       for (int index : ENSEMBLE_MAJORITY) {
         site.stopNode(index);
         TestFiles.delete(site.getDirectory(index));
@@ -89,15 +92,5 @@ final class FirstStartTest {
       assertThat(site.fetchStatus(0).diskState()).isEqualTo(DiskState.INCOMPLETE);
       assertThat(site.fetchStatus(3).diskState()).isEqualTo(DiskState.INCOMPLETE);
     }
-  }
-
-  /** Repeats an attempt that met a ZooKeeper election. */
-  private static BlockingWriter openLog(TestSite site) throws IOException {
-    QueueClient client = site.joinClient();
-    return await()
-        .pollInSameThread()
-        .atMost(TaskQueue.TIMEOUT)
-        .ignoreException(CompletionException.class)
-        .until(() -> site.open(client, PARTITION), _ -> true);
   }
 }

@@ -77,6 +77,37 @@ final class QueuePlannerTest {
   }
 
   @Test
+  void returnsVotesAndCopiesToEachHostOfTwoNodes() {
+    for (int host = 0; host < 3; host++) {
+      List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
+      QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
+      for (QueueNodeAddress node : drained) {
+        membership = applySteps(membership.drainNode(node.getBookieId()));
+      }
+      assertThat(listVoterHosts(membership)).hasSize(3).doesNotContain("host-" + host);
+
+      for (QueueNodeAddress node : drained) {
+        membership = applySteps(membership.addNode(node));
+      }
+
+      assertCopyCount(membership, 5);
+      assertThat(listVoterHosts(membership)).contains("host-0", "host-1", "host-2");
+      assertThat(membership.listHolders(0))
+          .extracting(holder -> holder.address().host())
+          .contains("host-0", "host-1", "host-2");
+    }
+  }
+
+  @Test
+  void returnsToOneCopyPerHostAfterAnIntervalOnTwoHosts() {
+    nodes = createNodes(0, 0, 0, 0, 1, 2);
+    QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
+    membership = applySteps(membership.drainNode(nodes.getLast().getBookieId()));
+
+    assertOneCopyPerHost(applySteps(membership.addNode(nodes.getLast())));
+  }
+
+  @Test
   void keepsEnoughCopiesForEveryMinorityAsNodesLeaveAndReturn() {
     for (int host = 0; host < 3; host++) {
       List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
