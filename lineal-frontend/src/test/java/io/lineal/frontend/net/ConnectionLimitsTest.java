@@ -292,15 +292,21 @@ final class ConnectionLimitsTest {
     try (TestNode node = startNode(8, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket incomplete = connectToRedis(node);
         TestSocket socket = connectToRedis(node)) {
-      node.getSite().update("large", Map.of("f", "x".repeat(20_000)));
+      node.getSite().update("l", Map.of("_string", "x".repeat(200_000)));
       incomplete.send(largeCommand.substring(0, largeCommand.length() - 1));
       await().until(() -> getBufferedBytes(node) > 1_700_000);
-      socket.send("HGET large f\r\n".repeat(3000) + padding + "HSET k password 1\r\n" + padding);
-      socket.readReplies(500);
+      // One read takes all of these, so none is shed, and 50 MB of replies precede the shed ones.
+      socket.send("GET l\r\n".repeat(280));
+      assertThat(socket.readReply()).hasSize(200_000);
+      socket.send(padding + "HSET k password 1\r\n" + padding);
+      socket.readReplies(19);
       socket.send("HSET k privacy 1\r\n");
 
-      List<String> replies = socket.readReplies(2500 + 8002);
-      assertThat(replies.get(2500 + 4000)).startsWith("-REFUSED the pipeline");
+      for (int index = 0; index < 260; index++) {
+        assertThat(socket.readReply()).hasSize(200_000);
+      }
+      List<String> replies = socket.readReplies(8002);
+      assertThat(replies.get(4000)).startsWith("-REFUSED the pipeline");
       assertThat(replies.getLast()).startsWith("-REFUSED the pipeline");
       await().until(() -> socket.call("HSET k privacy 1").equals(":1"));
     }
