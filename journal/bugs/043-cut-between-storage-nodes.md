@@ -1,6 +1,6 @@
 # 43. A cut between two storage nodes failed requests at ready nodes
 
-State: fixed
+State: partly fixed
 
 Found by a model tester (following a lead from reading).
 
@@ -43,7 +43,7 @@ Both original cases have no failed write at a ready node. Two idle nodes changed
 
 ## What remains
 
-- A partition with all its replicas on the other side, which needs four nodes. The nodes that lack it stay ready for their other keys.
+- A partition with all its replicas on the other side, which needs four nodes. The nodes that lack it stay ready for their other keys. `SiteViewTest.readyNodeKnowsTheLeaderOfAPartitionThatItLacks` is expected to fail.
 - A cut while another node is down can leave no side with half of the members. No leader moves then.
 - An idle leader learns of its replacement only at its next append, so the lower of two idle nodes can stay ready. Eight writes there all succeeded, in 1.6 s together.
 

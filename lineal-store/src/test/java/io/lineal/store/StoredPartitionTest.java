@@ -52,6 +52,7 @@ final class StoredPartitionTest {
   private final SimulatedMachine machine =
       new SimulatedMachine(directory, pool, CACHE_BYTES, random);
   private final Partition partition = openPartition();
+  private boolean expectsMessage;
 
   StoredPartitionTest() throws IOException {}
 
@@ -203,6 +204,7 @@ final class StoredPartitionTest {
             /* pageBytes= */ 512 << 10,
             false);
 
+    expectsMessage = true;
     new CopySource(partition).handleRequest(/* node= */ 1, request, _ -> {});
 
     machine.runUntil(() -> !sentMessages.isEmpty());
@@ -319,6 +321,7 @@ final class StoredPartitionTest {
   private final class NoPeers implements Transport {
     @Override
     public void send(int node, Lane lane, byte[] message) {
+      assertThat(expectsMessage).as("a message to node %d", node).isTrue();
       sentMessages.add(message);
     }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0 of a site of three nodes, which is assigned to nodes 0 and 1. */
 class SiteViewTest {
@@ -83,6 +84,21 @@ class SiteViewTest {
         0,
         new ReplicaState(0, true, 1, true, true, true),
         new ReplicaState(1, false, 1, true, true, true).markUnhealthy());
+    SiteView view = createView();
+
+    assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
+  }
+
+  /** Nodes 0 and 1 have the replicas of one partition, and hear neither replica of the other. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 43: a node stays ready although all replicas of a partition are cut off",
+      withExceptions = AssertionError.class)
+  void readyNodeKnowsTheLeaderOfAPartitionThatItLacks() {
+    config = TestConfigs.create(Path.of("unused"), 1, 4, 2);
+    announcements.setMembers(List.of(0, 1, 2, 3));
+    announceStates(0, List.of(0, 1), new ReplicaState(0, true, 1, true, true, true));
+    announceStates(1, List.of(0, 1), new ReplicaState(0, false, 1, true, true, true));
     SiteView view = createView();
 
     assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
