@@ -1,6 +1,6 @@
 # 204. A minority of five or more queue nodes can hold most copies of a log
 
-State: fixed
+State: partly fixed
 
 A model reviewer found it as a conflict between the documents.
 
@@ -12,7 +12,8 @@ only if a majority of the result has every closed ledger. Voters change one at a
 
 A first version also undid a growth that had stalled. By reading, it could have oscillated, because each new voter restarts ZooKeeper and so makes nodes briefly not ready. A stalled growth now waits.
 
-This fix caused bugs [207](207-drain-keeps-dead-holder.md), [208](208-growth-puts-majority-on-one-host.md) and [209](209-stalled-growth-leaves-four-copies.md). Since 208, hosts limit the number of copies too.
+This fix caused bugs [207](207-drain-keeps-dead-holder.md), [208](208-growth-puts-majority-on-one-host.md) and [209](209-stalled-growth-leaves-four-copies.md). Since 208, hosts limit the number of copies too. A site whose host has three of five nodes therefore keeps three copies, and does not survive every two nodes:
+`QueuePlannerTest.siteThatHasGrownOnOneHostSurvivesAnyTwoNodes` is expected to fail. No layout of those nodes survives both that and the loss of the host.
 
 **Cost.** More queue nodes no longer spread the load, beyond one spare node: at six nodes each stores 5/6 of the logs instead of half. Existing sites of five or more nodes grow after the upgrade, and need that space.
 Five copies on three hosts put two on a host. A site of five may now be drained to three.

@@ -11,6 +11,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | partly fixed |
 | [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | partly fixed |
 | [29](029-redis-retry-overwrites-later-write.md) | A stock client's retry of TRYAGAIN overwrites its later write | partly fixed |
+| [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes failed requests at ready nodes | partly fixed |
 | [47](047-start-with-wrong-clocks.md) | Nodes that start with a clock ahead delete by it | partly fixed |
 | [58](058-generation-reused-from-other-directory.md) | A generation was used twice from two backup directories | partly fixed |
 | [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | partly fixed |
@@ -26,6 +27,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [100](100-gaps-in-test-coverage.md) | Gaps in the coverage of the tests | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
 | [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
+| [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | partly fixed |
 | [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | open |
 | [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | open |
 
@@ -71,7 +73,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [40](040-foreign-token-at-starting-site.md) | A starting site accepted a foreign token | fixed |
 | [41](041-unpaired-surrogate.md) | Text with an unpaired surrogate was stored altered | fixed |
 | [42](042-read-burst-stalls-client.md) | Reads with many field names stalled the client | fixed |
-| [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes failed requests at ready nodes | fixed |
 | [44](044-wrong-clock-at-one-site.md) | One site that restarted with clocks ahead deleted records everywhere | fixed |
 | [45](045-time-to-live-starts-in-the-past.md) | A site that restarted with clocks behind wrote expired records | fixed |
 | [46](046-restart-after-clock-jump.md) | After a jump of all clocks, a new replica deleted records at once | fixed |
@@ -156,8 +157,10 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [201](201-resumed-queue-node-is-ready.md) | A resumed queue node is ready without a quorum | fixed |
 | [202](202-full-journals-stop-a-site.md) | A site whose journals have filled never accepts writes again | fixed |
 | [203](203-direct-io-fallback.md) | The journal falls back to the page cache after any error | refuted |
-| [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | fixed |
 | [205](205-zookeeper-keeps-500-large-changes.md) | ZooKeeper's last 500 changes can fill a queue node's heap | fixed |
+| [207](207-drain-keeps-dead-holder.md) | A drain shrinks logs onto a dead queue node | fixed |
+| [208](208-growth-puts-majority-on-one-host.md) | More queue nodes put a majority of the copies and votes on one host | fixed |
+| [209](209-stalled-growth-leaves-four-copies.md) | A crash during a growth to five queue nodes leaves a log on four | fixed |
 | [210](210-certificate-of-another-host.md) | A node adopted the certificate of another host, and stayed ready after its own had expired | fixed |
 | [211](211-replaced-security-file-changes-owner.md) | `identity remove` by another user left a file that the nodes could not read | fixed |
 | [212](212-set-nx-overwrites-live-key.md) | `SET NX` overwrote a key that was live at its master | fixed |
@@ -187,7 +190,9 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
 
 - **Queue.** The recovery of a trimmed log ignores `committed-positions`. Just after a log changes its number of copies, its last ledger can be on fewer nodes than `CatchUpRule` assumes. The reclaimer may use the reserve of a full disk.
   A running node whose whole ZooKeeper directory was deleted exited (seen once). Two sites with full journals at once were not tried. A ZooKeeper handle that never connected keeps the old CA.
+  One nearly full queue node and one that is down may end the feeds' retention.
 - **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). The cleaner may make an unreadable delta permanent. `checkpointTakeover` tests a setting that has no effect, which may cost a copy.
+  A replaced leader that resumes logs an error that advises a rebuild, although nothing is lost (seen twice). An increment does not repair an altered standby. Behind a one-way cut, `RecordChecker` may ask a site that cannot answer.
 - **Clients.** Spring Session's `changeSessionId` needs `RENAME`, which does not exist. `PendingRetries` counts identical pipelined writes as one. `ScanCoverage` may miss a leader in a node's first minute. `KeyedQueue`'s futures are in no budget.
   For an identity with excluded fields, `SET NX` fails on a hash whose last visible field it has deleted. No node can listen on IPv6 (seen once). Nodes are not ready for up to 150 ms at each handover.
 - **Expiry.** While all clocks are back by more than `feed.retention_time`, feeds may lose their retention. A clock error of almost exactly 2 s may make log time run fast. A node that restarts at a cut-off site with wrong clocks may keep an offset.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** N5, P1: the votes and copies of queue nodes, by default two on each of three hosts. */
 final class QueuePlannerTest {
@@ -207,6 +208,18 @@ final class QueuePlannerTest {
     nodes = createNodes(0, 1, 2, 0, 0, 0);
 
     assertOneCopyPerHost(applySteps(QueueMembership.createInitial(1, nodes, 1)));
+  }
+
+  /** Five copies would survive any two nodes, but not the first host. No layout survives both. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 204: two of five nodes hold a majority of a log if one host has three nodes",
+      withExceptions = AssertionError.class)
+  void siteThatHasGrownOnOneHostSurvivesAnyTwoNodes() {
+    nodes = createNodes(0, 1, 2, 0, 0);
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 3), 1);
+
+    assertCopyCount(applySteps(membership.addNode(nodes.get(3)).addNode(nodes.get(4))), 5);
   }
 
   @Test
