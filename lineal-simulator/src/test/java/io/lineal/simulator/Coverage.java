@@ -81,6 +81,7 @@ enum Coverage {
   REISSUE_OF_MOVED_RECORD,
   LOST_WRITE,
   LOST_INSERT,
+  LOST_INSERT_REMOVED,
   HIDDEN_INSERT;
 
   /** Returns false for a path that only a few seeds in a thousand reach. A scripted test has it. */
@@ -97,6 +98,7 @@ enum Coverage {
         && this != FEED_SKIP_IN_FIRST_SNAPSHOT
         && this != FEED_RESTART
         && this != LOST_INSERT
+        && this != LOST_INSERT_REMOVED
         && this != HIDDEN_INSERT;
   }
 }

@@ -19,6 +19,7 @@ final class ExpiryChecker {
   private final Environment environment;
   private long stepToleranceMillis;
   private boolean allowsLateExpiry;
+  private boolean allowsHidingAtLatest;
 
   ExpiryChecker(Environment environment) {
     this.environment = environment;
@@ -31,6 +32,22 @@ final class ExpiryChecker {
   /** E4: a replica that cannot tell which clock is wrong expires late, by any time. */
   void allowLateExpiry() {
     allowsLateExpiry = true;
+  }
+
+  /** E6: declares a start at which the clocks exceed the deletion limit by over five minutes. */
+  void allowHidingAtLatest() {
+    allowsHidingAtLatest = true;
+  }
+
+  /** E6: checks a {@code LATEST} reply that hides {@code version} without a committed delete. */
+  void checkHiddenAtLatest(Version version, long trueMillis) {
+    require(
+        allowsHidingAtLatest,
+        "hidden at LATEST without a delete",
+        "%s at %d, although the deletion limit lags by at most five minutes",
+        version,
+        trueMillis);
+    requireExpired("hidden too early at LATEST", version, trueMillis);
   }
 
   static boolean isDelete(Change mutation, Version previous) {

@@ -510,6 +510,7 @@ class ExpiryScenarioTest extends ScriptedScenario {
   }
 
   private void startAllNodesAhead() {
+    cluster.timelines.expiryChecker.allowHidingAtLatest();
     cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
     restartNodes(cluster.nodes, YEAR_MILLIS);
     runSeconds(10);

@@ -249,8 +249,7 @@ final class ReplyChecker {
   private long checkLatestRead(Attempt attempt, byte[] record) {
     if (RecordFormat.isExpiredReply(record)) {
       Version hidden = timelines.checkHeader(attempt.key, record);
-      timelines.expiryChecker.requireExpired(
-          "hidden too early at LATEST", hidden, attempt.startMillis);
+      timelines.expiryChecker.checkHiddenAtLatest(hidden, attempt.startMillis);
       return hidden.number();
     }
     Version version = timelines.checkRecord(attempt.key, record);

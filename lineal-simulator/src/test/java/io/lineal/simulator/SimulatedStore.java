@@ -169,7 +169,7 @@ final class SimulatedStore implements RecordStore {
   @Override
   public void remove(Key key) {
     boolean isPresent = RecordFormat.isPresent(getValue(key), 0);
-    environment.count(isPresent ? Coverage.HIDDEN_INSERT : Coverage.TOMBSTONE_REMOVED);
+    environment.count(isPresent ? Coverage.LOST_INSERT_REMOVED : Coverage.TOMBSTONE_REMOVED);
     Violation.require(
         !isPresent || isLostVersion.test(key, RecordFormat.getVersion(getValue(key), 0)),
         "record removed",

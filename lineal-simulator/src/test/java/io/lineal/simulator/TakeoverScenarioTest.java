@@ -191,9 +191,32 @@ class TakeoverScenarioTest extends ScriptedScenario {
     liveness.checkConvergence();
 
     assertThat(environment.getCoverage())
-        .containsKeys(Coverage.HIDDEN_INSERT, Coverage.RAISE_ABOVE_LOST_IMPORTS);
+        .containsKeys(Coverage.LOST_INSERT_REMOVED, Coverage.RAISE_ABOVE_LOST_IMPORTS);
     assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name");
     assertThat(awaitVersion(update(3, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
+  }
+
+  @Test
+  void standbyHidesALostInsertWhileItIsOnItsDisk() {
+    loseWritesExceptAtStandbyOfSiteOne();
+    takeOver(0);
+    Node standby = cluster.getNodes(1).getLast();
+    standby.getProcess().resume();
+
+    List<Boolean> isStoredAtAbsentReply = new ArrayList<>();
+    for (int attempt = 0; attempt < 300 && isStoredAtAbsentReply.isEmpty(); attempt++) {
+      cluster.replyChecker.submitRead(
+          standby,
+          new ReadRequest(0, NEW_KEY, environment.loop.getNanos() + TIMEOUT, ReadLevel.ANY, 0),
+          reply -> {
+            if (reply.status() == Status.OK && reply.getVersion() == 0) {
+              isStoredAtAbsentReply.add(standby.getDisk().getValue(NEW_KEY) != null);
+            }
+          });
+      environment.loop.runFor(SECOND / 10);
+    }
+
+    assertThat(isStoredAtAbsentReply).startsWith(true);
   }
 
   /** The standby's cursor covers the write to the key, but the raised record has overwritten it. */
