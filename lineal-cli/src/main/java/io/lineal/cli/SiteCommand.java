@@ -2,6 +2,7 @@ package io.lineal.cli;
 
 import io.lineal.admin.SiteAdmin;
 import io.lineal.admin.SiteMembershipAdmin;
+import io.lineal.admin.SiteRegistrar;
 import io.lineal.admin.SiteReport;
 import io.lineal.admin.SiteReport.Loss;
 import io.lineal.admin.SiteReport.PartitionReport;
@@ -122,6 +123,8 @@ final class SiteCommand {
         new SiteMembershipAdmin(
                 config.get(), cluster::connectToSite, waitTimeout, this::printMessage)
             .sendClusterId(client);
+        new SiteRegistrar(config.get(), cluster::connectToSite, waitTimeout)
+            .registerMissingSites(client);
       }
     }
 
