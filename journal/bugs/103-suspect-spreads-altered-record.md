@@ -11,7 +11,7 @@ replaced the password at all three healthy replicas. `verify --repair` passed.
 do the same, and an increment logs a sum of the leader's value.
 
 **Fix.** Before it orders such a write, the leader asks a current standby for the record's hash (`RecordChecker`, C9). If that differs, it asks every replica for the record. One that agrees with the leader ends the dispute,
-and the write then repairs the standby. Two that agree with each other replace the leader's record, and the write builds on theirs. If nothing decides within 1 s, the write is refused. An unconditional replacement or delete
+and the write then repairs the standby. A majority of all replicas ([185](185-minority-replaces-healthy-record.md)) replaces the leader's record, and the write builds on theirs. If nothing decides within 1 s, the write is refused. An unconditional replacement or delete
 needs no decision. Without a standby, an explicit move and a multi-site write ask another site, since they need one anyway.
 
 | Rejected | Why |

@@ -100,6 +100,31 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void minorityDoesNotReplaceTheRecordOfTheMaster() {
+    getStandby().crash();
+    cluster.network.cutLinks(
+        (from, to) -> (from.site == 2) != (to.site == 2), /* buffersMessages= */ false);
+    environment.loop.runFor(5 * SECOND);
+    cluster.getNodes(1).forEach(node -> alterRecord(node, AlteredRecordScenarioTest::alterField));
+    List<Reply> replies = new ArrayList<>();
+
+    cluster.replyChecker.submitWrite(
+        cluster.selectLeader(0),
+        createWrite(
+            KEY,
+            Operation.UPDATE,
+            encodeField("theme"),
+            /* siteCount= */ 2,
+            WriteRequest.AUTOMATIC_MASTER),
+        replies::add);
+
+    waitUntil(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().status()).isEqualTo(Status.UNREACHABLE);
+    assertThat(cluster.selectLeader(0).getDisk().getValue(KEY))
+        .isEqualTo(cluster.selectLeader(2).getDisk().getValue(KEY));
+  }
+
+  @Test
   void alteredExpiryTimeDeletesNoRecord() {
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterExpiryTime);
 

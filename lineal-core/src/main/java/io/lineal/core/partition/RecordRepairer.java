@@ -106,11 +106,16 @@ public final class RecordRepairer {
     listPeers().forEach(node -> runtime.send(node, new RepairRequest(key)));
   }
 
-  /** C9: stores {@code record}, which two other replicas have for the cached record's mutation. */
+  /** Returns true if {@code replicaCount} is more than half of the replicas at all sites. */
+  public boolean isMajority(long replicaCount) {
+    return 2 * replicaCount > listPeers().size() + 1;
+  }
+
+  /** C9: stores {@code record}, which a majority has for the cached record's mutation. */
   public void replaceAlteredRecord(Key key, byte[] record) {
     LOGGER.error(
         "Partition {} has replaced version {} of a record in slot {}, which this node had altered,"
-            + " by the copy of two other replicas. Test this node's memory",
+            + " by the copy of a majority of the replicas. Test this node's memory",
         runtime.settings().partition(),
         RecordFormat.getVersion(record, 0),
         key.getSlot());

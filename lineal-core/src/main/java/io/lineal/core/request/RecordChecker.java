@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * C9: compares a record with another replica's before a mutation copies its content to all of them.
- * If the two differ, the record is <b>disputed</b> until a third replica agrees with one.
+ * If the two differ, the record is <b>disputed</b> until a replica agrees with this one, or a
+ * majority of all replicas agrees on another content.
  */
 final class RecordChecker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordChecker.class);
@@ -59,6 +60,9 @@ final class RecordChecker {
 
     /** The digests that differ from this replica's for the same mutation. */
     private final Map<Integer, RecordDigest> conflictsByNode = new HashMap<>();
+
+    /** This replica's digest at the last request. Pending writes can be applied after that. */
+    private RecordDigest requestedDigest = RecordDigest.ABSENT;
 
     private long timeoutNanos;
     private long retryNanos;
@@ -167,7 +171,8 @@ final class RecordChecker {
           // A pending version in the overlay was derived from the altered record.
           if (check != null
               && own.isSameMutation(other)
-              && check.conflictsByNode.values().stream().filter(other::matches).count() > 1
+              && repairer.isMajority(
+                  check.conflictsByNode.values().stream().filter(other::matches).count())
               && overlay.findRecord(key) == null) {
             repairer.replaceAlteredRecord(key, reply.record());
             finishCheck(check, /* admitsWrites= */ true);
@@ -177,11 +182,17 @@ final class RecordChecker {
 
   private void compareDigests(Key key, RecordDigest own, int node, RecordDigest other) {
     Check check = checks.get(key);
-    if (check == null || !own.isSameMutation(other)) {
+    if (check == null) {
       return;
     }
-    if (own.matches(other)) {
+    if (own.matches(other) || check.requestedDigest.matches(other)) {
       finishCheck(check, /* admitsWrites= */ true);
+      return;
+    }
+    if (!own.isSameMutation(other)) {
+      if (!own.isSameMutation(check.requestedDigest)) {
+        sendRequests(check, own);
+      }
       return;
     }
     boolean wasDisputed = check.isDisputed();
@@ -198,7 +209,7 @@ final class RecordChecker {
       lastDisputedKey = key;
       LOGGER.error(
           "Partition {}: version {} of a record in slot {} has another content at node {}. Writes"
-              + " that build on it need a third replica's copy; run 'lineal verify'",
+              + " that build on it need other replicas' copies; run 'lineal verify'",
           runtime.settings().partition(),
           own.version(),
           key.getSlot(),
@@ -207,6 +218,7 @@ final class RecordChecker {
   }
 
   private void sendRequests(Check check, RecordDigest own) {
+    check.requestedDigest = own;
     check.retryNanos = runtime.getNanos() + RETRY_NANOS;
     if (check.isDisputed()) {
       repairer.requestFromAllPeers(check.key);

@@ -358,6 +358,7 @@ final class Sequencer {
     List<RecentWrite> carried =
         nextMaster == runtime.getSite() ? List.of() : collectRecentWrites(key);
     if (carried == null) {
+      movePolicy.recordMove(key, Change.MAX_RECENT_WRITE_COUNT);
       if (!automatic) {
         hotKeyLimiter.limitKey(key);
         calls.fail(call, Status.OVERLOADED);
@@ -374,6 +375,8 @@ final class Sequencer {
     if (needsCheck && !checker.admitOrCheck(call, mayAskOtherSite)) {
       return;
     }
+    // A checked call runs this method twice, and its first run must not bar its own move.
+    movePolicy.recordMove(key, carried.size());
     byte[] record = effect.record();
     long version = computeNextVersion(previous);
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
@@ -432,8 +435,6 @@ final class Sequencer {
 
   private @Nullable List<RecentWrite> collectRecentWrites(Key key) {
     List<RecentWrite> committed = replica.state().getRecentWrites().collect(key);
-    movePolicy.recordMove(
-        key, committed == null ? Change.MAX_RECENT_WRITE_COUNT : committed.size());
     if (committed == null) {
       return null;
     }
