@@ -147,12 +147,16 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [182](182-damage-beyond-repair-limit-waits.md) | Beyond 1,024 repairs, damage waits until it is read or cleaned | fixed |
 | [183](183-relocation-trusts-old-checkpoint.md) | A relocation trusts the checkpoint of an old disk | fixed |
 | [184](184-provisional-deletion-limit-stays-behind.md) | A deletion limit that started on a wrong clock stays behind | fixed |
+| [185](185-minority-replaces-healthy-record.md) | Two of six replicas replace a healthy master's record | fixed |
+| [186](186-hot-key-never-moves.md) | A hot key never follows its writer | fixed |
+| [187](187-increment-stalls-updated-key.md) | An increment behind a pending update holds its key for 100 ms | fixed |
 | [190](190-snapshot-omits-overwritten-tombstone.md) | A feed's snapshot omits a tombstone whose next version it delivers | fixed |
 | [191](191-site-add-ignores-cut-off-site.md) | `site add` returns while a cut-off site's writes are missing | fixed |
 | [192](192-new-site-lacks-taken-over-site.md) | A site that is added after a takeover may never know the lost site | fixed |
 | [193](193-successor-is-far-behind.md) | A takeover can choose a successor that is far behind | fixed |
 | [194](194-new-node-confirms-old-node.md) | A new node of a rebuilt site confirms an old one | fixed |
 | [195](195-lost-insert-stays-on-disk.md) | A lost insert stays on the disk for ever | fixed |
+| [197](197-disk-copies-lack-an-added-site.md) | A site on disk copies from before a `site add` cannot be rebuilt | fixed |
 | [200](200-deleted-zookeeper-files-count-as-empty-history.md) | A running queue node takes its deleted ZooKeeper files for an empty history | fixed |
 | [201](201-resumed-queue-node-is-ready.md) | A resumed queue node is ready without a quorum | fixed |
 | [202](202-full-journals-stop-a-site.md) | A site whose journals have filled never accepts writes again | fixed |
