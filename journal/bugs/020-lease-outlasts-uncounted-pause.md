@@ -25,7 +25,7 @@ A repeated write is still recognized: a paused master's write IDs last longer, n
 The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted.
 `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
 
-**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. No throughput has been measured yet.
+**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../../docs/performance.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.
 A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
 
