@@ -145,7 +145,7 @@ public final class TakeoverAdmin {
       if (refusal == null && progress.isFinished()) {
         return true;
       }
-      if (refusal == null && !progress.hasStarted()) {
+      if (refusal == null && !progress.hasStartedForAllSites()) {
         refusal = checkOrder();
       }
       if (refusal == null) {
@@ -156,7 +156,7 @@ public final class TakeoverAdmin {
         lastAcceptedNanos = System.nanoTime();
       } else if (System.nanoTime() - lastAcceptedNanos > REFUSAL_TIMEOUT.toNanos()) {
         throw new IOException(
-            (progress.hasStarted()
+            (progress.hasStartedForAllSites()
                     ? "only some partitions are taken over, so run the command again: "
                     : "the takeover is refused: ")
                 + refusal);

@@ -23,6 +23,15 @@ record TakeoverProgress(
     return streamPartitions().flatMap(this::streamTakeovers).findAny().isPresent();
   }
 
+  /** Returns false if the order also names a site that no partition has fenced yet. */
+  boolean hasStartedForAllSites() {
+    return streamPartitions()
+        .flatMap(this::streamTakeovers)
+        .map(TakeoverReport::site)
+        .toList()
+        .containsAll(lostSiteIds.keySet());
+  }
+
   /** Returns true if, for every partition, some survivor has logged the fence. */
   boolean isFencedEverywhere() {
     return streamPartitions()

@@ -73,6 +73,17 @@ class SiteChangeProgressTest {
   }
 
   @Test
+  void earlierTakeoverOfOneNamedSiteIsNoStartForTheOther() {
+    SiteReport west = createReport(createTakenOver(0, State.SERVING, Step.ADOPTING));
+
+    assertThat(createProgress(1, west).hasStartedForAllSites()).isTrue();
+    assertThat(
+            new TakeoverProgress(Map.of("north", NORTH, "east", 1), 1, List.of(west))
+                .hasStartedForAllSites())
+        .isFalse();
+  }
+
+  @Test
   void removalDoesNotWaitForAnotherRemovedSite() {
     SiteReport west = createReport(createPartition(0, State.SERVING, WITHOUT_NORTH));
 

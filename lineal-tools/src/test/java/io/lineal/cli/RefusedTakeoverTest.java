@@ -21,10 +21,7 @@ class RefusedTakeoverTest {
       for (SiteConfig survivor : sites.subList(1, 3)) {
         drainFirstPartition(secured, survivor);
       }
-      secured
-          .getCluster()
-          .killNode(
-              sites.getFirst().listNodes().stream().map(NodeConfig::name).toArray(String[]::new));
+      killSite(secured, sites.getFirst());
 
       secured
           .runCommand("site", "takeover", "--site", sites.getFirst().name(), "--yes")
@@ -32,6 +29,34 @@ class RefusedTakeoverTest {
 
       assertThat(fetchSiteStatus(secured, sites.get(1))).doesNotContain("taken over");
     }
+  }
+
+  @Test
+  void siteThatWasTakenOverEarlierDoesNotSkipTheCheck() throws IOException {
+    try (SecuredCluster secured = new SecuredCluster(4, 2, 1)) {
+      List<SiteConfig> sites = secured.getCluster().getConfig().sites();
+      String earlierSite = sites.getLast().name();
+      killSite(secured, sites.getLast());
+      secured.runCommand("site", "takeover", "--site", earlierSite, "--yes").assertSuccess();
+      for (SiteConfig survivor : sites.subList(1, 3)) {
+        drainFirstPartition(secured, survivor);
+      }
+      killSite(secured, sites.getFirst());
+
+      secured
+          .runCommand(
+              "site", "takeover", "--site", sites.getFirst().name() + "," + earlierSite, "--yes")
+          .assertFailure(1, "the takeover is refused: all surviving sites are drained");
+
+      assertThat(fetchSiteStatus(secured, sites.get(1)))
+          .doesNotContain(sites.getFirst().name() + " taken over");
+    }
+  }
+
+  private static void killSite(SecuredCluster secured, SiteConfig site) throws IOException {
+    secured
+        .getCluster()
+        .killNode(site.listNodes().stream().map(NodeConfig::name).toArray(String[]::new));
   }
 
   /** A node passes the command only to the partitions that it leads. */
