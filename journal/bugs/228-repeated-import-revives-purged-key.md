@@ -1,19 +1,25 @@
 # 228. A repeated import inserts a key again that was deleted and purged since
 
-State: open
+State: partly fixed
 
-A review of the documents found the conflict: one page called a repeat harmless, and another said that `import` inserts a purged key. The simulator shows the insert.
+A review of the documents found the conflict: one page called a repeat harmless, and another said that `import` inserts a purged key. With a retention of 15 s, the real command then imported a deleted record again.
 
 **Cause.** An import skips a key that has a tombstone. A purge must leave no trace of the key, so afterwards the cluster cannot tell it from a new one.
 
-No fix was built. These were rejected by reasoning:
+**Fix.** The command remembers instead. `ImportReceipt` is a hidden file beside the imported one, for each cluster, with the file's SHA-256 and the time of its first import. Within the retention a repeat runs as before.
+Later, a file that was imported whole has nothing to insert, because each key exists or was deleted, so all its rows are skipped. Any other late repeat is refused, and the message names the receipt to delete.
 
-| Option | Why not |
+| Rejected | Why |
 | --- | --- |
-| Keep a hash of each purged key | It shows whether a given user existed, and grows without a bound |
-| Refuse a file that is older than the retention | A copy or a pipe hides its age, and the first import of an old file would be refused |
-| A receipt beside the file | It covers only that path, and needs a writable directory |
+| A hash of each purged key | It shows whether a given user existed, and grows without a bound |
+| Refusing a file that is older than the retention | A copy or a pipe hides its age, and the first import of an old file would be refused |
+| Skipping every repeat of a complete import | A repeat is how an operator restores rows that a takeover has lost |
+| Refusing every late repeat | It would break a deployment that imports the same seed file each time |
+| A feed position in the receipt, which tells exactly whether a purge has passed it | It needs the `read` right, and a site that is catching up may not start a feed |
 
-The manual now gives the time for which a repeat is harmless.
+**What stays.** Standard input, a file that was changed or copied, and one in a read-only directory have no receipt. A key that was deleted before the first import can be purged before the receipt is old enough.
+In each case the cluster gets the same request, in the same state, as for a key that never existed, and must insert that one. Only a trace of the key could separate them, and erasure (E7) forbids that.
 
-**Test.** `PurgeScenarioTest.repeatedImportRevivesNoPurgedKey` is expected to fail.
+**Cost.** The file is read twice, and a receipt is left beside it. The node status has `tombstone_retention_millis`.
+
+**Tests.** `RepeatedImportTest` failed before the fix. `PurgeScenarioTest.repeatedImportRevivesNoPurgedKey`, which sends the request without a receipt, is expected to fail.

@@ -71,7 +71,7 @@ public final class SiteAdmin {
   public SiteReport confirmSite() throws IOException {
     return runOrder(
         new ConfirmSite(),
-        State.UNCONFIRMED::equals,
+        state -> state == State.UNCONFIRMED || state == State.RESTORING, // RESTORING hides it.
         state -> state != State.UNCONFIRMED && state != State.LEADERLESS);
   }
 
@@ -93,6 +93,28 @@ public final class SiteAdmin {
             .mapToObj(partition -> describePartition(partition, replicas))
             .toList(),
         replicas.stream().filter(ReplicaStatus::leader).toList());
+  }
+
+  /**
+   * Like {@link #fetchReport}, but lets a failover or a confirmation end, which hides the state.
+   */
+  public SiteReport awaitSettledReport() throws IOException {
+    return Polling.waitForReport(
+        timeout,
+        this::fetchReport,
+        SiteReport::summarize,
+        onProgress,
+        SiteReport::isSettled,
+        _ -> "the site does not serve");
+  }
+
+  /** Returns the shortest {@code storage.tombstone_retention} of the nodes that answer. */
+  public Duration fetchTombstoneRetention() throws IOException {
+    return Duration.ofMillis(
+        nodes.fetchStatuses(statuses -> !statuses.isEmpty()).stream()
+            .mapToLong(NodeStatus::tombstoneRetentionMillis)
+            .min()
+            .orElseThrow(() -> new IOException("no storage node answers a status request")));
   }
 
   private boolean hasAllLeaders(List<NodeStatus> statuses) {

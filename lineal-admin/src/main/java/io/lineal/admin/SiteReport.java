@@ -134,6 +134,11 @@ public record SiteReport(
     return partitions.stream().allMatch(partition -> partition.state.isServing());
   }
 
+  /** Returns true if no partition is in a state that hides a drain or the former sites. */
+  boolean isSettled() {
+    return !hasPartitionIn(State.LEADERLESS) && !hasPartitionIn(State.UNCONFIRMED);
+  }
+
   /** Returns true if every partition answers requests, or waits only for the end of a restore. */
   boolean hasJoined() {
     return partitions.stream().allMatch(partition -> partition.state.hasJoined());

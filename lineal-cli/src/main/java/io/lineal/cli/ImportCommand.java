@@ -87,11 +87,20 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
 
   @Override
   int runWith(LinealClient client) throws IOException {
-    SiteReport report = new SiteAdmin(client).fetchReport();
+    SiteAdmin admin = new SiteAdmin(client, Limits.MAX_TIMEOUT, _ -> {});
+    SiteReport report = admin.awaitSettledReport();
     int defaultSite =
         masterSite == null
             ? selectDefaultSite(client, report)
             : SiteNames.findSite(client.getSiteNames(), masterSite);
+    ImportReceipt receipt =
+        isStandardStream() || !Files.isRegularFile(Path.of(fileName))
+            ? null
+            : ImportReceipt.read(Path.of(fileName), keyColumn, client.awaitClusterId());
+    if (receipt != null && receipt.isOlderThan(admin.fetchTombstoneRetention())) {
+      return skipLateRepeat(receipt);
+    }
+    boolean hasReceipt = receipt != null && writeReceipt(receipt);
     BulkImporter importer =
         new BulkImporter(
             client,
@@ -105,7 +114,39 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     }
     BulkImporter.Progress progress = importer.getProgress();
     printResult(progress, List.of(complete ? formatCounts(progress) : formatProgress(progress)));
-    return complete && progress.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    if (!complete || progress.rejectedCount() > 0) {
+      return ExitCode.SOFTWARE;
+    }
+    if (receipt != null && hasReceipt && startLine <= 1) {
+      receipt.setRowCount(progress.importedCount() + progress.skippedCount());
+      var _ = writeReceipt(receipt);
+    }
+    return ExitCode.OK;
+  }
+
+  /** After a complete import, each key exists or was deleted, so a repeat has nothing to insert. */
+  private int skipLateRepeat(ImportReceipt receipt) throws IOException {
+    if (overwrite || receipt.getRowCount().isEmpty()) {
+      throw new IOException(fileName + " is not imported again: " + receipt.describeAge());
+    }
+    printMessage(fileName + ": all rows are skipped: " + receipt.describeAge());
+    BulkImporter.Progress progress =
+        new BulkImporter.Progress(0, receipt.getRowCount().getAsLong(), 0, startLine);
+    printResult(progress, List.of(formatCounts(progress)));
+    return ExitCode.OK;
+  }
+
+  /** A file in a read-only directory must still be importable. */
+  private boolean writeReceipt(ImportReceipt receipt) {
+    try {
+      receipt.write();
+      return true;
+    } catch (IOException e) {
+      printMessage(
+          "%s: warning: no receipt can be written (%s), so do not import this file again after storage.tombstone_retention"
+              .formatted(fileName, e));
+      return false;
+    }
   }
 
   @Override

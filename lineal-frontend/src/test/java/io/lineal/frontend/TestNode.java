@@ -258,6 +258,7 @@ public final class TestNode implements NodeView, AutoCloseable {
             "eu-a",
             "eu",
             0,
+            0,
             true,
             Map.of(),
             1,

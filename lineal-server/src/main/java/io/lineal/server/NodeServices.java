@@ -225,6 +225,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
         self.name(),
         config.getSite(self.site()).name(),
         config.settings().generation(),
+        config.settings().tombstoneRetention().toMillis(),
         isReady(),
         FormatVersions.getVersions(),
         ProcessHandle.current().pid(),

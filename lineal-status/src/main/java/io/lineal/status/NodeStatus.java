@@ -15,6 +15,7 @@ public record NodeStatus(
     String node,
     String site,
     int generation,
+    long tombstoneRetentionMillis,
     boolean ready,
     Map<String, Integer> formats,
     long pid,
