@@ -134,3 +134,4 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Our assumptions against the libraries' sources](library-assumptions.md)
 - [Reviews of the operations features, and of the purge and erasure](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)
+- [Conflicting promises](conflicting-promises.md)
