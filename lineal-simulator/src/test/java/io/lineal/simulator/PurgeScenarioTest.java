@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
-import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -32,23 +30,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G1 to G9. Site 0 coordinates, and site 1 masters {@link #KEY}. Imports are by reference. */
-class PurgeScenarioTest extends ScriptedScenario {
-  private static final long RETENTION = 600 * SECOND;
+class PurgeScenarioTest extends PurgeScenario {
   private static final long DELETE_VERSION = 3;
 
   PurgeScenarioTest() {
-    super(
-        new Configuration(
-                List.of(2, 2, 2),
-                /* importsByValue= */ false,
-                /* suspicionTimeout= */ Duration.ofMillis(250),
-                /* leaseDuration= */ Duration.ofMillis(150),
-                /* historyBytes= */ 500,
-                /* memoryBytes= */ 1L << 30,
-                /* retentionBytes= */ 500,
-                /* maxLogBytes= */ 1 << 30,
-                FaultRates.NONE)
-            .withTombstoneRetention(Duration.ofNanos(RETENTION)));
+    super(/* importsByValue= */ false, /* retentionBytes= */ 500);
     liveness.checkSitesServing();
     awaitVersion(update(1, KEY, "name"));
     awaitVersion(update(1, KEY, "email"));
@@ -426,7 +412,7 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   private long deleteKey(Key key) {
-    return awaitVersion(write(1, key, Operation.DELETE, Bytes.EMPTY, /* masterSite= */ 1));
+    return deleteKey(1, key);
   }
 
   private Reply writeIfVersion(int site, long version) {
@@ -456,13 +442,5 @@ class PurgeScenarioTest extends ScriptedScenario {
   private Reply awaitReply(Client.Call call) {
     waitUntil(call::isDone);
     return requireNonNull(call.getFinalReply(), "the call timed out");
-  }
-
-  private PurgeState getPurge(int site) {
-    return cluster.timelines.getMembership(site).purge();
-  }
-
-  private void waitForPurge(BooleanSupplier condition) {
-    assertThat(environment.loop.runUntil(condition, 3 * RETENTION)).isTrue();
   }
 }

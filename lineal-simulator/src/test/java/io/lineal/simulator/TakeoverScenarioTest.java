@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** K1 to K9: site 0 of five is taken over, and site 1 succeeds it. Imports are by reference. */
 class TakeoverScenarioTest extends ScriptedScenario {
@@ -277,6 +278,81 @@ class TakeoverScenarioTest extends ScriptedScenario {
     assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "kept");
   }
 
+  /** The second merge brings the lost move from site 3, and only then its successor from site 4. */
+  @Test
+  void moveThatAnEarlierTakeoverLostDoesNotMakeItsTargetTheMaster() {
+    long movedVersion = takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 2);
+    long keptVersion = awaitVersion(update(4, KEY, "kept"));
+    Runnable deliverPages = cluster.selectLeader(4).getStore().holdScanPages();
+    loseFinalizerAndResumeTheStandby();
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(4, SiteSet.EMPTY.with(1));
+    Node finalizer = cluster.selectLeader(2);
+    waitUntil(() -> finalizer.getStore().peekVersion(KEY) == movedVersion);
+
+    List<Status> statuses = new ArrayList<>();
+    submitUpdate(2, KEY, reply -> statuses.add(reply.status()));
+    waitUntil(() -> !statuses.isEmpty());
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.REPEATED_FENCE);
+    assertThat(statuses).doesNotContain(Status.OK);
+    deliverPages.run();
+    takeOver(1);
+    withdraw.run();
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    assertThat(awaitVersion(update(2, KEY, "email"))).isGreaterThan(keptVersion);
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "kept", "email");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 285: a second fence does not raise a lost move that reappears",
+      withExceptions = AssertionError.class)
+  void versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears() {
+    takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 2);
+    long lostVersion = awaitVersion(update(1, KEY, "lost again"));
+    loseFinalizerAndResumeTheStandby();
+
+    takeOver(1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(update(2, KEY, "kept"))).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 285: a second fence raises a lost write to a version that the successor has used",
+      withExceptions = AssertionError.class)
+  void lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor() {
+    takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 0);
+    long lostVersion = awaitVersion(update(1, KEY, "lost again"));
+    loseFinalizerAndResumeTheStandby();
+
+    takeOver(1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(2, KEY))).isNotEqualTo(lostVersion);
+  }
+
+  /** Returns the version of that write. No other site can copy the records that site 1 raised. */
+  private long takeOverWithLostWriteAtSiteThree(int nextMasterSite) {
+    loseWritesExceptAtStandbyOf(3, nextMasterSite);
+    long version = cluster.timelines.getLatest(KEY).number();
+    takeOver(0);
+    var _ = cluster.selectLeader(1).getStore().holdScanPages();
+    waitUntil(() -> !cluster.timelines.getMembership(2).lostRanges().isEmpty());
+    return version;
+  }
+
+  private void loseFinalizerAndResumeTheStandby() {
+    cutOff(1);
+    cluster.getNodes(3).getLast().getProcess().resume();
+    environment.loop.runFor(10 * SECOND);
+  }
+
   @Test
   void drainOfTheSuccessorMovesTheRecordsThatItHasNotAdopted() {
     List<Key> keys = insertManyKeys();
@@ -415,18 +491,26 @@ class TakeoverScenarioTest extends ScriptedScenario {
     return keys;
   }
 
-  /** Leaves that standby paused, and its leader without the imports that the log refers to. */
   private void loseWritesExceptAtStandbyOfSiteOne() {
+    loseWritesExceptAtStandbyOf(1, /* nextMasterSite= */ 2);
+  }
+
+  /** Leaves that standby paused, and its leader without the imports that the log refers to. */
+  private void loseWritesExceptAtStandbyOf(int site, int nextMasterSite) {
     logMovesByReference();
     Runnable heal =
         cluster.network.cutLinks(
-            (source, target) -> source.site < 2 && target.site >= 2, /* buffersMessages= */ false);
+            (source, target) ->
+                (source.site == 0 || source.site == site)
+                    && target.site != 0
+                    && target.site != site,
+            /* buffersMessages= */ false);
     awaitVersion(update(0, NEW_KEY, "lost"));
-    awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("lost"), /* masterSite= */ 2));
+    awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("lost"), nextMasterSite));
     environment.loop.runFor(SECOND / 2);
-    cluster.getNodes(1).getLast().getProcess().pause();
+    cluster.getNodes(site).getLast().getProcess().pause();
     cutOff(0);
-    restartWithEmptyDisks(List.of(cluster.getNodes(1).getFirst()));
+    restartWithEmptyDisks(List.of(cluster.getNodes(site).getFirst()));
     environment.loop.runFor(SECOND);
     heal.run();
   }
