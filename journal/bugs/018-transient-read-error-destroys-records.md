@@ -15,8 +15,7 @@ as for any record that is not cached, so the first read that succeeds gives the 
 waits until the record is read, a peer supplies it, or a peer shows that it has a later version.
 
 **Limits.** After 5 minutes of failed reads with no such peer, the waiting update replaces the record by a placeholder, because one lost
-record would otherwise stop its partition for good. A delta that is unreadable while its store opens is not read again until the next start, and an
-update in between still replaces that record; this is from reading.
+record would otherwise stop its partition for good. A delta that is unreadable while its store opens was [bug 257](257-cleaner-destroys-unreadable-delta.md).
 
 **Cost.** Only in that wait, the partition's other keys wait too.
 

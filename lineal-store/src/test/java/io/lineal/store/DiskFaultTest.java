@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a checkpointed store does about damaged files, a full disk, and dead records. */
 final class DiskFaultTest {
@@ -173,7 +175,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void cleanerReportsThePlaceholderThatItMakesOfADamagedDelta() throws IOException {
+  void cleanerReportsADamagedDelta() throws IOException {
     restartWithDamagedDelta();
     machine.runFor(Duration.ofSeconds(1));
     machine.damagedKeys.clear();
@@ -182,6 +184,41 @@ final class DiskFaultTest {
     machine.runFor(Duration.ofMinutes(3));
 
     assertThat(machine.damagedKeys).containsOnly(createKey(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deltaThatWasUnreadableAtTheStartSurvivesTheCleaner(boolean restarts) throws IOException {
+    Key key = createKey(0);
+    putDeltas(1);
+    findInFiles("changed value").forEach(directory::setUnreadableSector);
+    restartMachine();
+    assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(3));
+
+    directory.clearUnreadableSectors();
+    if (restarts) {
+      restartMachine();
+    } else {
+      machine.runFor(Duration.ofSeconds(11));
+    }
+
+    assertThat(machine.blocking.get(key)).isEqualTo(createRecordWithField(2, "changed value 0."));
+    machine.runFor(Duration.ofMinutes(3));
+    assertThat(machine.blocking.get(key)).isEqualTo(createRecordWithField(2, "changed value 0."));
+  }
+
+  /** The core delays an update of such a record, instead of storing a placeholder for it. */
+  @Test
+  void recordWithADamagedDeltaCountsAsUnreadable() throws IOException {
+    Key key = createKey(0);
+    restartWithDamagedDelta();
+
+    assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
+
+    assertThat(machine.store.isUnreadable(key)).isTrue();
+    assertThat(machine.store.hasDeltaCapacity(key, 100)).isFalse();
   }
 
   @Test

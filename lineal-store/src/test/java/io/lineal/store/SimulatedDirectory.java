@@ -74,6 +74,10 @@ final class SimulatedDirectory implements StoreDirectory {
     requireNonNull(files.get(name)).unreadableOffset = offset / SECTOR_BYTES * SECTOR_BYTES;
   }
 
+  void clearUnreadableSectors() {
+    files.values().forEach(file -> file.unreadableOffset = -1);
+  }
+
   /** Returns the file's bytes, which a test may change. */
   byte[] getBytes(String name) {
     return requireNonNull(files.get(name)).bytes;

@@ -87,7 +87,7 @@ final class DeltaTable {
               RecordFormat.getVersion(delta, 0),
               RecordFormat.getOrigin(delta, 0),
               RecordFormat.getSequence(delta, 0));
-      callback.handleRecord(placeholder, placeholder.length, true);
+      callback.handleRecord(placeholder, placeholder.length, RecordFormat.isDamaged(base, 0));
       return;
     }
     FieldMerger merger = new FieldMerger(base, delta, HEADER_BYTES);

@@ -138,6 +138,7 @@ public final class RecordLog {
   /** Starts the writes. The owner thread calls it once. */
   public void start() {
     writes.start();
+    new DeltaRetries(contents, tasks, damagedDeltaKeys).scheduleRound();
   }
 
   public KeyIndex getIndex() {
@@ -369,17 +370,24 @@ public final class RecordLog {
     return cell != RecordCache.NONE && contents.deltas.isPlaceholder(cell);
   }
 
-  /** Appends the key's delta again if {@code entry} is its current one. */
+  /** Appends the key's delta again if {@code entry} is its current one, and was readable. */
   void relocateDelta(Key key, IndexEntry entry) {
     long cell = contents.deltas.find(key);
     if (cell != RecordCache.NONE
+        && !contents.deltas.isPlaceholder(cell)
         && contents.deltas.getLocation(cell) == DeltaTable.encodeLocation(entry)) {
       appendDelta(cell);
     }
   }
 
-  /** Appends the intact, current entry at {@code offset} again, with the key's delta applied. */
+  /**
+   * Appends the intact, current entry at {@code offset} again, with the key's delta applied. It
+   * does nothing if that delta is damaged, because a later read of it may succeed.
+   */
   void relocateRecord(Key key, IndexEntry entry, byte[] source, int offset) {
+    if (hasDamagedDelta(key)) {
+      return;
+    }
     if (contents.deltas.find(key) != RecordCache.NONE) {
       decodeRecord(key, source, offset, (record, length, _) -> appendRecord(key, record, length));
       return;
