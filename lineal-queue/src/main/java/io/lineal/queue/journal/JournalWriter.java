@@ -91,6 +91,11 @@ final class JournalWriter {
     return progress;
   }
 
+  /** Returns the bytes after the last batch of the segment that is being written. */
+  long getUnwrittenBytes() {
+    return SEGMENT_BYTES - progress % SEGMENT_BYTES;
+  }
+
   long getWriteCount() {
     return writeCount.sum();
   }

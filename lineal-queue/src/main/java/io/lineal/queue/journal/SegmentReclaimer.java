@@ -27,6 +27,9 @@ final class SegmentReclaimer {
   /** More would delay the appends of the same batch, and outlive the heap's young generation. */
   private static final int MAX_RELOCATING_BYTES = 512 << 10;
 
+  /** Stays free in the last segment for fences, without which no log is opened or trimmed. */
+  private static final int RESERVED_BYTES = 1 << 20;
+
   private final SegmentPool pool;
   private final JournalIndex index;
   private final Set<JournalSegment> sealed = ConcurrentHashMap.newKeySet();
@@ -147,9 +150,18 @@ final class SegmentReclaimer {
 
   /** Returns false if the disk is full. */
   private boolean relocateEntries(JournalSegment segment, JournalWriter writer) throws IOException {
+    if (!hasSpaceFor(segment, writer)) {
+      return false;
+    }
     Relocation relocation = new Relocation(writer);
     try (Arena arena = Arena.ofConfined()) {
-      segment.scan(JournalSegment.allocateScanBuffer(arena), relocation);
+      segment.scan(
+          JournalSegment.allocateScanBuffer(arena),
+          (record, location) -> {
+            // Appends take space meanwhile.
+            relocation.diskFull |= index.getLiveBytes(segment) > 0 && !hasSpaceFor(segment, writer);
+            relocation.visit(record, location);
+          });
     }
     relocation.awaitWrites();
     if (relocation.diskFull) {
@@ -161,6 +173,12 @@ final class SegmentReclaimer {
       damaged.add(segment);
     }
     return true;
+  }
+
+  /** A relocation that runs out of space frees nothing, and would leave none for fences. */
+  private boolean hasSpaceFor(JournalSegment segment, JournalWriter writer) {
+    return pool.getSpace() != QueueSpace.CRITICAL
+        || index.getLiveBytes(segment) + RESERVED_BYTES <= writer.getUnwrittenBytes();
   }
 
   /** Appends the live entries of a scan again. */

@@ -1,0 +1,90 @@
+package io.lineal.queue.journal;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A disk with room for two segments, the first of which has 15 MiB of live entries. */
+@Timeout(120)
+final class SegmentReclaimerTest {
+  private static final int ENTRY_BYTES = 100 << 10;
+
+  @TempDir Path directory;
+  private final Closer files = Closer.create();
+  private final ExecutorService writerThread = Executors.newSingleThreadExecutor();
+  private SegmentPool pool;
+  private JournalIndex index;
+  private SegmentReclaimer reclaimer;
+  private JournalWriter writer;
+
+  @BeforeEach
+  void fillFirstSegment() throws Exception {
+    pool = files.register(new SegmentPool(directory, FileChannel::open));
+    index =
+        new JournalIndex(files.register(new IndexPages(directory.resolve("index.tmp"), _ -> {})));
+    reclaimer = new SegmentReclaimer(pool, index);
+    HintFile progressFile = files.register(new HintFile(directory.resolve("progress")));
+    writer = new JournalWriter(pool, index, progressFile, reclaimer::addSealed);
+    pool.adjustSpares();
+    pool.adjustSpares();
+    Files.createDirectory(directory.resolve("spare.tmp"));
+    var _ =
+        writerThread.submit(
+            () -> {
+              while (true) {
+                writer.awaitSubmission();
+                writer.writeQueued();
+              }
+            });
+    addEntries(/* partition= */ 0, /* entryCount= */ 150);
+    writer.sealIfActive(requireNonNull(pool.findSegment(0)));
+    pool.adjustSpares();
+  }
+
+  @AfterEach
+  void closeJournal() throws IOException {
+    writerThread.shutdownNow();
+    writerThread.close();
+    files.close();
+  }
+
+  private void addEntries(int partition, int entryCount) throws IOException {
+    for (int entryId = 0; entryId < entryCount; entryId++) {
+      ByteBuffer payload = ByteBuffer.allocate(ENTRY_BYTES);
+      writer.submit(new JournalRecord(LedgerIds.of(partition, 1), entryId, payload)).join();
+    }
+  }
+
+  @Test
+  void keepsTheLastSegmentForFencesIfARelocationWouldNotFit() throws Exception {
+    addEntries(/* partition= */ 1, /* entryCount= */ 250);
+    long progress = writer.getProgress();
+
+    assertThat(reclaimer.reclaimSegments(writer)).isFalse();
+
+    assertThat(writer.getProgress()).isEqualTo(progress);
+  }
+
+  @Test
+  void relocatesIntoTheLastSegmentIfThatFreesAnother() throws Exception {
+    addEntries(/* partition= */ 1, /* entryCount= */ 100);
+
+    assertThat(reclaimer.reclaimSegments(writer)).isTrue();
+    reclaimer.reclaimSegments(writer);
+
+    assertThat(pool.takeSpare()).isNotNull();
+  }
+}
