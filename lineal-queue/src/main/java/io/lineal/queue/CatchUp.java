@@ -390,6 +390,15 @@ final class CatchUp {
     }
     // A stale peer has entries that a later one in the list knows to be trimmed.
     peers.forEach(peer -> peer.status().inventory().trimPoints().forEach(store::trim));
+    // A closed ledger was fenced in its own ensemble, which need not intersect these peers.
+    try {
+      for (long ledgerId : metadata.listLastClosedLedgerIds()) {
+        store.fence(ledgerId);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot fence the closed ledgers", e);
+      return List.of();
+    }
     List<Peer> copied = new ArrayList<>();
     for (Peer peer : peers) {
       RepairClient client = new RepairClient(peer.address(), getSite(), settings.tls());

@@ -86,6 +86,14 @@ record QueueMetadata(
         .findFirst();
   }
 
+  /** Returns the ledger of each log's last but one epoch, whose fence covers all closed ones. */
+  List<Long> listLastClosedLedgerIds() {
+    return chains.entrySet().stream()
+        .filter(entry -> entry.getValue().getEpoch() > 1)
+        .map(entry -> LedgerIds.of(entry.getKey(), entry.getValue().getEpoch() - 1))
+        .toList();
+  }
+
   /** Returns each log's first entry. */
   List<EntryAddress> listTrimPoints() {
     return chains.entrySet().stream()
