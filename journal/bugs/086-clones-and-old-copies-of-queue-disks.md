@@ -37,5 +37,5 @@ back in that way while the other nodes are down, the queue sees exactly the stat
 it must resume. Only a witness outside that majority can tell: a queue node that is up has seen the later writes, and a storage node now
 remembers across restarts how far each log has reached ([bug 10](010-rolled-back-journal-votes.md)). Before that, snapshots on two of three nodes lost 20 of 20 writes on separate processes.
 
-The case stays open if the storage node that opens the log was rolled back too, or never saw the entries. Everything that it reaches is then in a state in which the site really was, and from which it had to resume.
+The case stays open if every storage node that is up was rolled back too, or never saw the entries. Every node that is up is then in a state in which the site really was, and from which it had to resume.
 `DiskFaultTest.keepsEntriesWhenAMajorityReturnsToSnapshots` is expected to fail.

@@ -27,27 +27,8 @@ final class CommittedPositions implements AutoCloseable {
   private static final int WRITES_PER_SYNC = 20;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Contents(String queueId, Map<Integer, Long> positions) {}
-
-  private static final SharedValue.Format<Contents> FORMAT =
-      new SharedValue.Format<>(
-          VERSION,
-          (output, contents) -> {
-            output.writeUTF(contents.queueId());
-            MetadataEncoding.writeList(
-                output,
-                contents.positions().entrySet(),
-                (out, entry) -> {
-                  out.writeInt(entry.getKey());
-                  out.writeLong(entry.getValue());
-                });
-          },
-          input -> {
-            Contents contents = new Contents(input.readUTF(), new HashMap<>());
-            MetadataEncoding.readList(input, in -> Map.entry(in.readInt(), in.readLong()))
-                .forEach(entry -> contents.positions().put(entry.getKey(), entry.getValue()));
-            return contents;
-          });
+  private static final SharedValue.Format<LogPositions> FORMAT =
+      new SharedValue.Format<>(VERSION, LogPositions::write, LogPositions::read);
 
   private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -57,9 +38,8 @@ final class CommittedPositions implements AutoCloseable {
   void openFile(Path path, UUID queueId) throws IOException {
     HintFile file = new HintFile(path);
     byte[] value = file.readValue();
-    Contents stored = value == null ? null : FORMAT.decode(value);
-    if (stored != null && stored.queueId().equals(queueId.toString())) {
-      stored.positions().forEach(this::raisePosition);
+    if (value != null) {
+      mergePositions(FORMAT.decode(value), queueId);
     }
     writerThread =
         Thread.ofPlatform()
@@ -77,6 +57,19 @@ final class CommittedPositions implements AutoCloseable {
     positions.merge(partition, position, Math::max);
   }
 
+  LogPositions copyPositions(UUID queueId) {
+    return new LogPositions(queueId.toString(), Map.copyOf(positions));
+  }
+
+  /** Returns false, and changes nothing, unless {@code reported} is of {@code queueId}. */
+  boolean mergePositions(LogPositions reported, UUID queueId) {
+    boolean isSameQueue = reported.queueId().equals(queueId.toString());
+    if (isSameQueue) {
+      reported.positions().forEach(this::raisePosition);
+    }
+    return isSameQueue;
+  }
+
   private void storeUntilClosed(HintFile file, UUID queueId) {
     try (file) {
       Map<Integer, Long> written = Map.of();
@@ -86,7 +79,7 @@ final class CommittedPositions implements AutoCloseable {
         isLastRound = closed.await(WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         if (!written.equals(positions)) {
           written = new HashMap<>(positions);
-          file.writeValue(FORMAT.encode(new Contents(queueId.toString(), written)));
+          file.writeValue(FORMAT.encode(new LogPositions(queueId.toString(), written)));
         }
         if ((isLastRound || round % WRITES_PER_SYNC == 0) && !synced.equals(written)) {
           file.syncValue();

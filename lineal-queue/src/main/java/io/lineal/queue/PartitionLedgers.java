@@ -56,9 +56,9 @@ final class PartitionLedgers {
     long token = RANDOM.nextLong();
     // Read before the chain, so that it cannot be a position of a later epoch.
     long knownPosition =
-        firstNeededPosition == Long.MAX_VALUE
-            ? 0
-            : Math.max(firstNeededPosition - 1, committedPositions.getPosition(partition));
+        Math.max(
+            firstNeededPosition == Long.MAX_VALUE ? 0 : firstNeededPosition - 1,
+            committedPositions.getPosition(partition));
     StoredChain stored = readChain(deadline);
     long previousEpoch = stored.chain().getEpoch();
     LedgerChain chain = stored.chain();
@@ -152,7 +152,7 @@ final class PartitionLedgers {
       throw new IOException(
           "the reachable queue nodes have lost committed entries: their log ends at "
               + (startPosition - 1)
-              + ", but this replica has applied "
+              + ", but a replica has applied "
               + knownPosition
               + ". Start the site's other queue nodes");
     }

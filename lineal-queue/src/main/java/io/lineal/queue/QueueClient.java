@@ -142,6 +142,20 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     committedPositions.raisePosition(partition, position);
   }
 
+  /** Returns the positions that this node knows to be committed, for the site's other nodes. */
+  public LogPositions getCommittedPositions() {
+    return committedPositions.copyPositions(getQueueId());
+  }
+
+  /**
+   * Adds another storage node's {@link #getCommittedPositions}. Returns false, and changes nothing,
+   * unless this client has joined the same queue. Does not block.
+   */
+  public boolean mergeCommittedPositions(LogPositions reported) {
+    SiteRecord joinedSite = site;
+    return joinedSite != null && committedPositions.mergePositions(reported, joinedSite.queueId());
+  }
+
   /** Returns the result of {@link #joinCluster}, which must have succeeded. */
   @Override
   public UUID getQueueId() {

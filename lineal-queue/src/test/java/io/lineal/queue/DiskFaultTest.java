@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.core.spi.QueueSpace;
+import io.lineal.queue.journal.LedgerIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -195,7 +196,7 @@ final class DiskFaultTest {
                                 site.getOwner(),
                                 opener.getLog(0, site.getOwner()),
                                 firstNeededPosition))
-                    .hasMessageContaining("their log ends at 10, but this replica has applied 20"));
+                    .hasMessageContaining("their log ends at 10, but a replica has applied 20"));
   }
 
   @Test
@@ -220,6 +221,7 @@ final class DiskFaultTest {
     restarted.persistCommittedPositions(file);
 
     assertOpenIsRefused(restarted, /* firstNeededPosition= */ 1);
+    assertOpenIsRefused(restarted, /* firstNeededPosition= */ Long.MAX_VALUE);
 
     site.start(1);
     site.awaitRepair();
@@ -227,11 +229,26 @@ final class DiskFaultTest {
   }
 
   @Test
+  void refusesToEndALedgerBeforeThePositionOfAnotherStorageNode() throws IOException {
+    rollBackUnobservedEntries();
+    QueueClient opener = site.joinClient();
+
+    assertThat(opener.mergeCommittedPositions(new LogPositions("other", Map.of(0, 30L)))).isFalse();
+    assertThat(opener.mergeCommittedPositions(client.getCommittedPositions())).isTrue();
+
+    assertOpenIsRefused(opener, /* firstNeededPosition= */ 1);
+    site.start(1);
+    site.awaitRepair();
+    ENTRIES.verify(openWithRetries(opener), 20);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Bug 10: a rollback is missed if the node that opens the log never saw the entries",
+      value = "Bug 10: a rollback is missed while every node that saw the entries is down",
       withExceptions = AssertionError.class)
   void keepsEntriesThatOnlyANodeThatIsDownHasSeen() throws IOException {
     rollBackUnobservedEntries();
+    client.close();
 
     ENTRIES.verify(openWithRetries(site.joinClient()), 20);
   }
@@ -248,6 +265,7 @@ final class DiskFaultTest {
     snapshot.putAll(readJournal(2));
     ENTRIES.commit(writer, 10);
     site.awaitRepair();
+    client.close();
     site.stopAll();
     restoreFiles(snapshot);
     Files.delete(site.getDirectory(0).resolve("peer-progress"));
@@ -255,6 +273,33 @@ final class DiskFaultTest {
     site.start(0, 2);
 
     ENTRIES.verify(openWithRetries(site.joinClient()), 20);
+  }
+
+  /**
+   * After a change of the ensemble, the peers of a catch-up need not include a node that was
+   * fenced. The chain is advanced without a recovery, so that no peer has the fence.
+   */
+  @Test
+  void emptyDiskFencesTheLedgersThatTheChainHasClosed() throws Exception {
+    BlockingWriter oldWriter = site.open(client, 0);
+    ENTRIES.commit(oldWriter, 1);
+    try (MetadataStore metadata = new MetadataStore(site.getAddresses(), TestSite.SITE, null)) {
+      String path = new SiteRecord(TestSite.IDENTITY, client.getQueueId()).getLogsPath() + "/0";
+      Deadline deadline = new Deadline("closing the ledger", TaskQueue.TIMEOUT);
+      MetadataStore.Value stored = metadata.read(path, deadline).orElseThrow();
+      LedgerChain chain = LedgerChain.decode(stored.data());
+      byte[] next = chain.withNextEpoch(1, /* token= */ 1, chain.ensemble()).encode();
+      metadata.compareAndSet(path, stored.version(), next, deadline);
+    }
+    site.stopNode(0);
+    TestFiles.delete(site.getDirectory(0));
+    site.start(0);
+    site.stopNode(1);
+
+    ENTRIES.send(oldWriter, 1);
+
+    assertThat(oldWriter.awaitOutcome()).isFalse();
+    assertThat(site.fetchStatus(0).inventory().fencedLedgerIds()).contains(LedgerIds.of(0, 1));
   }
 
   private BlockingWriter openWithRetries(QueueClient opener) {

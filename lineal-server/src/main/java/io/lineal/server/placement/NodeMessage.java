@@ -3,6 +3,7 @@ package io.lineal.server.placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.queue.LogPositions;
 import io.lineal.queue.MetadataEncoding;
 import io.lineal.queue.QueueNodeList;
 import java.io.DataInput;
@@ -34,6 +35,9 @@ public sealed interface NodeMessage {
 
   /** The site's queue nodes, sent by its coordinator to the site's other nodes. */
   record QueueNodes(QueueNodeList nodes) implements NodeMessage {}
+
+  /** What the sender knows to be committed, sent to every other node of its site. */
+  record CommittedPositions(LogPositions positions) implements NodeMessage {}
 
   default PeerFrame toFrame() {
     try {
@@ -73,6 +77,10 @@ public sealed interface NodeMessage {
         output.writeByte(3);
         queue.nodes().write(output);
       }
+      case CommittedPositions committed -> {
+        output.writeByte(4);
+        LogPositions.write(output, committed.positions());
+      }
     }
   }
 
@@ -89,6 +97,7 @@ public sealed interface NodeMessage {
           new RemotePlacement(
               PlacementFormat.SITE.decoder().read(input), SiteRank.valueOf(input.readUTF()));
       case 3 -> new QueueNodes(QueueNodeList.read(input));
+      case 4 -> new CommittedPositions(LogPositions.read(input));
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

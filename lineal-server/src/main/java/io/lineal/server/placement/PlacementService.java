@@ -35,6 +35,7 @@ public final class PlacementService {
   private static final String PATH = "/placement";
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POSITIONS_TIMEOUT = Duration.ofSeconds(3);
   private static final int ROUNDS_PER_REPORT = 4;
 
   private final LoadMeter loadMeter = new LoadMeter();
@@ -44,6 +45,7 @@ public final class PlacementService {
   private final SiteMonitor monitor;
   private final PeerNetwork network;
   private final PlacementExchange exchange;
+  private final PositionExchange positionExchange;
   private final LocalReplicas replicas;
   private final QueueClient queue;
   private final SharedValue<Placement> stored;
@@ -64,6 +66,7 @@ public final class PlacementService {
     this.monitor = monitor;
     this.network = network;
     this.exchange = new PlacementExchange(config, self.site(), controlShard, network);
+    this.positionExchange = new PositionExchange(queue::mergeCommittedPositions);
     this.replicas = replicas;
     this.queue = queue;
     this.stored =
@@ -101,6 +104,7 @@ public final class PlacementService {
    * @throws ConfigException if another process has replaced this one as the node
    */
   public void run() throws InterruptedException {
+    exchangePositions();
     for (; ; roundCount++) {
       try {
         runRound();
@@ -117,6 +121,32 @@ public final class PlacementService {
     }
   }
 
+  /**
+   * Starts to send the committed positions, and waits for those of the other members. It precedes
+   * the start of the replicas, so a failover never waits for it.
+   */
+  private void exchangePositions() throws InterruptedException {
+    controlShard.runPeriodically(Announcements.TICK, this::sendPositions);
+    List<Integer> silentNodes =
+        positionExchange.waitForNodes(listOtherMembers(), POSITIONS_TIMEOUT);
+    if (!silentNodes.isEmpty()) {
+      LOG.info("Starting without the committed positions of the nodes {}", silentNodes);
+    }
+  }
+
+  private void sendPositions() {
+    NodeMessage message = new NodeMessage.CommittedPositions(queue.getCommittedPositions());
+    listOtherMembers().forEach(node -> monitor.sendMessage(node, message));
+  }
+
+  /** Returns none until the placement lists this node, whose ID may be that of another one. */
+  private List<Integer> listOtherMembers() {
+    SitePlacement site = monitor.getView().getLocalPlacement();
+    return site.findNode(self.name()).isEmpty()
+        ? List.of()
+        : site.nodes().stream().map(StorageNodeConfig::id).filter(id -> id != self.id()).toList();
+  }
+
   /** May be called on any thread. */
   public void handleMessage(int node, byte[] bytes) {
     switch (NodeMessage.decode(bytes)) {
@@ -128,6 +158,8 @@ public final class PlacementService {
               .forEach(loadMeter::addSample);
       case NodeMessage.RemotePlacement remote -> exchange.handleMessage(node, remote);
       case NodeMessage.QueueNodes(QueueNodeList nodes) -> queue.offerNodes(nodes);
+      case NodeMessage.CommittedPositions committed ->
+          positionExchange.handlePositions(node, committed.positions());
     }
   }
 
