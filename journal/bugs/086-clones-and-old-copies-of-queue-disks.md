@@ -11,7 +11,7 @@ acknowledged. It now counts as `COPIED` at its first start, so the node copies f
 upgrade from 0.1.0 needs every queue node running. `MetadataFaultTest.swappedDisksWithoutAnIdentityCountAsCopies` tests it. Giving a
 majority of one ensemble the disks of another ensemble is still not detected.
 
-## Two block-level clones: fixed where the device has an ID
+## Two block-level clones: fixed where the device has an ID, or their peers are connected
 
 A queue node's disk image was copied, and the site started in two groups that could not reach each other, each with one of the images.
 Both acknowledged version 2 of a record, with different passwords. The stamp's inode numbers and change times survive a block copy.
@@ -24,11 +24,19 @@ start. The device number was rejected, because a reboot can change it, and a clo
 Where there is no such ID (Btrfs, ZFS, NFS, virtual disks without a serial number) or the clone keeps it, a starting node asks its own address last, and exits if another process already serves there
 (`DiskReplacementTest.cloneExitsWhileItsOriginalServes`). That costs a start up to a second if a node cannot reach its own address.
 
-The bug stays open if such a clone does not reach its original, or starts first. No fix within
-the queue exists while a majority must serve. Let clone A reach only B, and clone A' only C. Each pair sees exactly what it would
-see if the third node were dead and there were no clone, and it must then commit. A new disk ID at every start would separate the
-clones wherever B and C are connected. It was not built, because each registration restarts all ZooKeeper peers of the site, so every
-restart of a queue node would delay failovers. `DiskReplacementTest.twoClonesOfADiskGetDifferentIds` is marked as expected to fail.
+That missed a clone that started first, or did not reach its original. A new disk ID at every start would separate them, but each registration restarts all ZooKeeper peers of the site.
+So each start of an `ORIGINAL` disk gets a random **start ID** instead, which restarts nothing. The node keeps its last 64 in the file `starts`, and sends them to its peers before it serves.
+
+- A peer accepts the start only if the last one that it has accepted of that disk is in the list. Otherwise the disk counts as `COPIED`: it needs both peers, and its new disk ID supersedes the other clone.
+- The peer forwards the request to the members that the starting node has not reached, so two clones that reach different nodes still meet at one.
+- The peer also asks the node's address, and the starting node exits if another process serves there.
+- A running node exits if a peer has accepted a later start of its disk. That covers the clone of a running disk whose name has been moved, within a round of 500 ms. Until then the clone is a [snapshot](010-rolled-back-journal-votes.md).
+
+The cost is one synced file at the starting node and at each peer, and a second more at a start while a member is frozen. `queue_repair_protocol` is 3. `StartRegistryTest` and four cases of `DiskReplacementTest` test it;
+`twoClonesOfADiskGetDifferentIds` was expected to fail before.
+
+The bug stays open if the two clones' peers are not connected either. No fix exists while a majority must serve. Let clone A reach only B, and clone A' only C, and let B and C not reach each other. Each pair sees exactly what it would
+see if the third node were dead and there were no clone, and it must then commit. `DiskReplacementTest.cloneDoesNotVoteWithAPeerThatHasMissedItsOriginal` is marked as expected to fail.
 
 ## Old copies on a majority: fixed where a witness is reachable
 

@@ -35,6 +35,7 @@ final class CatchUp {
   private final QueueDirectory directory;
   private final QueueIdentityFile identity;
   private final DiskRegistry disks;
+  private final StartRegistry starts;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
@@ -51,6 +52,7 @@ final class CatchUp {
       QueueDirectory directory,
       QueueIdentityFile identity,
       DiskRegistry disks,
+      StartRegistry starts,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles)
       throws IOException {
@@ -58,14 +60,18 @@ final class CatchUp {
     this.directory = directory;
     this.identity = identity;
     this.disks = disks;
+    this.starts = starts;
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     initialProgress = store.getProgress();
-    if (disks.isDamaged() && directory.getState() == DiskState.ORIGINAL) {
+    if ((disks.isDamaged() || starts.isDamaged()) && directory.getState() == DiskState.ORIGINAL) {
       directory.markCopied();
     }
     hasUnreadableFile =
-        directory.isStampUnreadable() || identity.isUnreadable() || disks.isUnreadable();
+        directory.isStampUnreadable()
+            || identity.isUnreadable()
+            || disks.isUnreadable()
+            || starts.isUnreadable();
     if (hasUnreadableFile) {
       directory.markUnverified();
     }
@@ -140,8 +146,11 @@ final class CatchUp {
                 copyFromPeers(peers, latest.metadata()).stream()
                     .filter(this::hasCurrentDiskIds)
                     .toList());
-        if (unknownLedgerId.isEmpty() && !needsNewDiskId() && mayServe(latest.metadata(), states)) {
-          checkCloneIsNotServing();
+        if (unknownLedgerId.isEmpty()
+            && !needsNewDiskId()
+            && mayServe(latest.metadata(), states)
+            && (hasRenewedDiskId || tryClaimStart(latest.metadata(), states))) {
+          starts.replaceIfLost();
           long acceptedEpoch =
               histories.stream()
                   .mapToLong(history -> history.checkpoint().acceptedEpoch())
@@ -218,16 +227,48 @@ final class CatchUp {
   }
 
   /**
-   * Throws if another process serves at this node's address with the same disk ID. A block-level
-   * clone keeps that ID if it cannot be told from the original, so both would vote as one node.
+   * Q5: returns true once enough of the peers in {@code states} have accepted this start. A
+   * block-level clone keeps the disk ID if it cannot be told from the original, so both would vote
+   * as one node.
+   *
+   * @throws DiskRegistry.SupersededException if another process serves with this disk ID
    */
-  private void checkCloneIsNotServing() throws IOException {
-    if (!hasRenewedDiskId
-        && fetchStatusAtOwnAddress()
-            .filter(status -> status.diskState() == DiskState.CURRENT)
-            .isPresent()) {
+  private boolean tryClaimStart(QueueMetadata metadata, Map<String, DiskState> states)
+      throws IOException {
+    if (fetchStatusAtOwnAddress()
+        .filter(status -> status.diskState() == DiskState.CURRENT)
+        .isPresent()) {
       throw new DiskRegistry.SupersededException(bookieId);
     }
+    StartClaim claim = starts.createOwnClaim();
+    List<String> unreachedIds =
+        membership.listAddresses().stream()
+            .map(QueueNodeAddress::getBookieId)
+            .filter(peerId -> !peerId.equals(bookieId) && !states.containsKey(peerId))
+            .toList();
+    Map<String, DiskState> acceptors = new TreeMap<>();
+    StartClaim.Verdict verdict = StartClaim.Verdict.ACCEPTED;
+    for (QueueNodeAddress address : membership.listAddresses()) {
+      DiskState state = states.get(address.getBookieId());
+      if (state != null && verdict == StartClaim.Verdict.ACCEPTED) {
+        try {
+          verdict =
+              new RepairClient(address, getSite(), settings.tls()).claimStart(claim, unreachedIds);
+          acceptors.put(address.getBookieId(), state);
+        } catch (IOException e) {
+          LOG.debug("Cannot claim this start at queue node {}", address.getBookieId(), e);
+        }
+      }
+    }
+    return switch (verdict) {
+      case ACCEPTED -> mayServe(metadata, acceptors);
+      case SERVING -> throw new DiskRegistry.SupersededException(bookieId);
+      case DIVERGED -> {
+        LOG.warn("A clone of this disk has started as queue node {} since this one", bookieId);
+        directory.markCopied();
+        yield false;
+      }
+    };
   }
 
   private Optional<PeerStatus> fetchStatusAtOwnAddress() {

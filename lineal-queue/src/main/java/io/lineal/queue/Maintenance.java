@@ -22,6 +22,7 @@ final class Maintenance implements Closeable {
 
   private final QueueNodeAddress self;
   private final QueueIdentityFile identity;
+  private final StartRegistry starts;
   private final LedgerStore store;
   private final EmbeddedZooKeeper zooKeeper;
   private final PeerRepair repair;
@@ -34,6 +35,7 @@ final class Maintenance implements Closeable {
   Maintenance(
       QueueNodeSettings settings,
       QueueIdentityFile identity,
+      StartRegistry starts,
       LedgerStore store,
       EmbeddedZooKeeper zooKeeper,
       PeerRepair repair,
@@ -41,6 +43,7 @@ final class Maintenance implements Closeable {
     this.self = settings.getAddress();
     this.maxFileAge = settings.maxFileAge();
     this.identity = identity;
+    this.starts = starts;
     this.store = store;
     this.zooKeeper = zooKeeper;
     this.repair = repair;
@@ -87,13 +90,14 @@ final class Maintenance implements Closeable {
   }
 
   /**
-   * Throws if a peer knows a later disk of this node. No vote of a superseded disk counts, so the
-   * node must stop rather than appear to be ready (Q5).
+   * Throws if a peer knows a later disk of this node, or a clone of its disk. No vote of a
+   * superseded disk counts, so the node must stop rather than appear to be ready (Q5).
    */
   private void checkOwnDisk(Map<QueueNodeAddress, PeerStatus> statuses) throws IOException {
     String bookieId = self.getBookieId();
     long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(bookieId);
-    if (statuses.values().stream().anyMatch(status -> status.getDiskId(bookieId) > ownId)) {
+    if (statuses.values().stream()
+        .anyMatch(status -> status.getDiskId(bookieId) > ownId || starts.isCloneKnownTo(status))) {
       throw new DiskRegistry.SupersededException(bookieId);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Map;
  * What a queue node tells its peers.
  *
  * @param diskIds {@link DiskRegistry#getDiskIds}, read before {@code inventory}
+ * @param startIds {@link StartRegistry#getPeerStartIds}
  * @param progress grows with every write to the node's journal
  * @param observedProgress by bookie ID, the last progress that this node saw there. A node whose
  *     own progress is lower has been rolled back.
@@ -20,6 +21,7 @@ import java.util.Map;
 record PeerStatus(
     DiskState diskState,
     Map<String, Long> diskIds,
+    Map<String, Long> startIds,
     long progress,
     Map<String, Long> observedProgress,
     Inventory inventory,
@@ -33,6 +35,7 @@ record PeerStatus(
   void write(DataOutput output) throws IOException {
     output.writeUTF(diskState.name());
     MetadataEncoding.writeNumbers(output, diskIds);
+    MetadataEncoding.writeNumbers(output, startIds);
     output.writeLong(progress);
     MetadataEncoding.writeNumbers(output, observedProgress);
     MetadataEncoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
@@ -51,6 +54,7 @@ record PeerStatus(
   static PeerStatus read(DataInput input) throws IOException {
     return new PeerStatus(
         readDiskState(input),
+        MetadataEncoding.readNumbers(input),
         MetadataEncoding.readNumbers(input),
         input.readLong(),
         MetadataEncoding.readNumbers(input),

@@ -20,6 +20,8 @@ public final class QueueFormats {
         QueueNodeIdentity.VERSION,
         "queue_disk_registry",
         DiskRegistry.VERSION,
+        "queue_start_registry",
+        StartRegistry.VERSION,
         "queue_membership",
         QueueMembership.FORMAT.version(),
         "queue_site_record",

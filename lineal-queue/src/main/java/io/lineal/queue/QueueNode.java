@@ -90,11 +90,24 @@ public final class QueueNode implements AutoCloseable {
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
     DiskRegistry disks =
         new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
-    CatchUp catchUp = new CatchUp(settings, directory, identity, disks, store, zooKeeperFiles);
+    StartRegistry starts =
+        new StartRegistry(settings.dataDirectory(), settings.getAddress().getBookieId(), disks);
+    CatchUp catchUp =
+        new CatchUp(settings, directory, identity, disks, starts, store, zooKeeperFiles);
     PeerRepair repair = resources.register(new PeerRepair(settings, identity, disks, store));
-    Supplier<PeerStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
+    Supplier<PeerStatus> status = () -> getStatus(directory, disks, starts, store, repair, catchUp);
+    StartValidator startValidator =
+        new StartValidator(settings, identity, starts, () -> status.get().membership());
     RepairServer repairServer =
-        new RepairServer(identity, disks, store, catchUp, status, this::isServing, settings.tls());
+        new RepairServer(
+            identity,
+            disks,
+            startValidator,
+            store,
+            catchUp,
+            status,
+            this::isServing,
+            settings.tls());
     Thread acceptThread = createThread("queue-repair-server", () -> repairServer.serve(listener));
     // The kernel keeps the port of a closed listener until a blocked accept has returned.
     resources.register(() -> stopThread(acceptThread));
@@ -111,7 +124,8 @@ public final class QueueNode implements AutoCloseable {
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 
     Maintenance maintenance =
-        resources.register(new Maintenance(settings, identity, store, zooKeeper, repair, status));
+        resources.register(
+            new Maintenance(settings, identity, starts, store, zooKeeper, repair, status));
     for (long round = 0; !termination.isDone(); round++) {
       maintenance.runRound();
       zooKeeper.maintainFiles(round);
@@ -184,6 +198,7 @@ public final class QueueNode implements AutoCloseable {
   private PeerStatus getStatus(
       QueueDirectory directory,
       DiskRegistry disks,
+      StartRegistry starts,
       LedgerStore store,
       PeerRepair repair,
       CatchUp catchUp) {
@@ -193,6 +208,7 @@ public final class QueueNode implements AutoCloseable {
     return new PeerStatus(
         directory.getState(),
         disks.getDiskIds(),
+        starts.getPeerStartIds(),
         store.getProgress(),
         repair.getObservedProgress(),
         store.getInventory(),

@@ -11,6 +11,7 @@ import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.security.NodeTls;
 import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RepairClient {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+  private static final int VERDICT_TIMEOUT_MILLIS = 5 * RepairServer.TIMEOUT_MILLIS;
 
   private final QueueNodeAddress node;
   private final QueueNodeIdentity expected;
@@ -64,6 +66,27 @@ final class RepairClient {
               output.writeLong(diskId);
             });
     openResponse(request).close();
+  }
+
+  /** Q5: see {@link StartValidator#validateClaim}. */
+  StartClaim.Verdict claimStart(StartClaim claim, List<String> unreachedBookieIds)
+      throws IOException {
+    byte[] request =
+        MetadataEncoding.encode(
+            RepairServer.VERSION,
+            expected,
+            (output, receiver) -> {
+              output.writeByte(RepairServer.START_CLAIM_REQUEST);
+              output.write(receiver.encode());
+              claim.write(output);
+              MetadataEncoding.writeList(output, unreachedBookieIds, DataOutput::writeUTF);
+            });
+    try (Response response = openResponse(request)) {
+      response.connection().setReadTimeout(VERDICT_TIMEOUT_MILLIS);
+      return StartClaim.Verdict.valueOf(response.connection().getInput().readUTF());
+    } catch (IllegalArgumentException e) {
+      throw new IOException("queue node " + this + " has sent an unknown verdict", e);
+    }
   }
 
   /** Makes {@code store} durably cover {@code inventory}. Returns the number of copied entries. */

@@ -43,6 +43,10 @@ final class RepairConnection implements AutoCloseable {
     return QueueNodeIdentity.read(input);
   }
 
+  void setReadTimeout(int timeoutMillis) throws IOException {
+    socket.setSoTimeout(timeoutMillis);
+  }
+
   DataInput getInput() {
     return input;
   }

@@ -6,12 +6,14 @@ import io.lineal.queue.journal.LedgerStore;
 import io.lineal.security.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,15 +29,16 @@ import org.slf4j.LoggerFactory;
  * Lets the other queue nodes read this node's state, also before it has caught up. A request is
  * {@code version:1 type:1 arguments}, and its response starts with the {@link QueueNodeIdentity} of
  * this node (Q4). Another request may follow a poll for the health or the status; any other type
- * ends its connection. Only a registration modifies anything.
+ * ends its connection. Only a registration or a claim modifies anything.
  */
 final class RepairServer {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int HEALTH_REQUEST = 1;
   static final int STATUS_REQUEST = 2;
   static final int ZOOKEEPER_IMAGE_REQUEST = 3;
   static final int ENTRIES_REQUEST = 4;
   static final int REGISTRATION_REQUEST = 5;
+  static final int START_CLAIM_REQUEST = 6;
   static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
@@ -48,6 +51,7 @@ final class RepairServer {
 
   private final QueueIdentityFile identity;
   private final DiskRegistry disks;
+  private final StartValidator startValidator;
   private final LedgerStore store;
   private final CatchUp catchUp;
   private final Supplier<PeerStatus> status;
@@ -59,6 +63,7 @@ final class RepairServer {
   RepairServer(
       QueueIdentityFile identity,
       DiskRegistry disks,
+      StartValidator startValidator,
       LedgerStore store,
       CatchUp catchUp,
       Supplier<PeerStatus> status,
@@ -66,6 +71,7 @@ final class RepairServer {
       @Nullable NodeTls tls) {
     this.identity = identity;
     this.disks = disks;
+    this.startValidator = startValidator;
     this.store = store;
     this.catchUp = catchUp;
     this.status = status;
@@ -123,6 +129,7 @@ final class RepairServer {
       case ZOOKEEPER_IMAGE_REQUEST -> catchUp.readHistory().createImage().write(output);
       case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);
       case REGISTRATION_REQUEST -> registerDisk(input);
+      case START_CLAIM_REQUEST -> validateClaim(input, output);
       default -> throw new IOException("request type " + type + " is unknown");
     }
     output.flush();
@@ -132,6 +139,14 @@ final class RepairServer {
   private void registerDisk(DataInputStream input) throws IOException {
     QueueNodeIdentity.read(input).checkMatch(identity.getIdentity(), "this address");
     disks.registerDisks(Map.of(input.readUTF(), input.readLong()));
+  }
+
+  private void validateClaim(DataInputStream input, DataOutputStream output) throws IOException {
+    QueueNodeIdentity.read(input).checkMatch(identity.getIdentity(), "this address");
+    StartClaim claim = StartClaim.read(input);
+    List<String> unreachedBookieIds = MetadataEncoding.readList(input, DataInput::readUTF);
+    output.flush(); // The client allows the verdict a longer timeout than the identity.
+    output.writeUTF(startValidator.validateClaim(claim, unreachedBookieIds).name());
   }
 
   /** Ends the connection early at an entry that is absent, trimmed or corrupt. */

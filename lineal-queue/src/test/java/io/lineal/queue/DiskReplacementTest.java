@@ -1,5 +1,8 @@
 package io.lineal.queue;
 
+import static io.lineal.queue.StartClaim.Verdict.ACCEPTED;
+import static io.lineal.queue.StartClaim.Verdict.DIVERGED;
+import static io.lineal.queue.StartClaim.Verdict.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -119,24 +122,90 @@ final class DiskReplacementTest {
     }
   }
 
+  /** Node 0's name does not lead to the clone, so only its start reveals it. */
+  @Test
+  void twoClonesOfADiskGetDifferentIds() throws IOException {
+    site.awaitRepair();
+    Path clone = stopAndCloneNode();
+
+    try (QueueNode cloneNode = startAtAnotherAddress(clone)) {
+      waitForStartId();
+      site.start(0);
+
+      assertThat(site.fetchStatus(0).getDiskId(getBookieId(0)))
+          .isGreaterThan(new DiskRegistry(clone, getBookieId(0)).getOwnId());
+      assertSuperseded(cloneNode);
+    }
+  }
+
+  @Test
+  void peerForwardsAClaimToANodeThatTheClaimantCannotReach() throws IOException {
+    site.stopNode(0);
+    assertThat(claimStart(/* peerIndex= */ 1, List.of(1L << 32), List.of())).isEqualTo(ACCEPTED);
+
+    assertThat(claimStart(/* peerIndex= */ 2, List.of((1L << 32) + 1), List.of(getBookieId(1))))
+        .isEqualTo(DIVERGED);
+  }
+
+  @Test
+  void peerRejectsAClaimWhileItReachesTheOriginal() throws IOException {
+    assertThat(claimStart(/* peerIndex= */ 1, List.of(1L << 32), List.of())).isEqualTo(SERVING);
+  }
+
+  @Test
+  void runningNodeExitsOnceAPeerHasAcceptedItsClone() throws IOException {
+    site.awaitRepair();
+    site.stopNode(0);
+
+    try (QueueNode node = startAtAnotherAddress(site.getDirectory(0))) {
+      long startId = waitForStartId();
+      assertThat(claimStart(/* peerIndex= */ 2, List.of(startId, startId + (1L << 32)), List.of()))
+          .isEqualTo(ACCEPTED);
+
+      assertSuperseded(node);
+    }
+  }
+
+  /** Each pair of nodes is in the state that a dead third node and no clone would leave. */
   @Test
   @ExpectedToFail(
-      value = "Bug 86: two clones without device IDs count as one node",
+      value = "Bug 86: two clones without device IDs count as one node if their peers never meet",
       withExceptions = AssertionError.class)
-  void twoClonesOfADiskGetDifferentIds() throws IOException {
+  void cloneDoesNotVoteWithAPeerThatHasMissedItsOriginal() throws IOException {
+    site.awaitRepair();
     Path clone = stopAndCloneNode();
-    String bookieId = site.getAddresses().getFirst().getBookieId();
+    site.stopNode(2);
+    site.startNode(0);
+    site.awaitQuorum(0, 1);
+    writer.commit("b");
+    site.stopAll();
 
-    try (QueueNode _ = startAtAnotherAddress(clone)) {
-      site.startNode(0);
-      await()
-          .atMost(TaskQueue.TIMEOUT)
-          .ignoreExceptionsInstanceOf(IOException.class)
-          .until(() -> site.fetchStatus(0).diskState() == DiskState.CURRENT);
+    site.startNode(2);
+    try (QueueNode _ =
+        QueueNode.start(new QueueNodeSettings(TestSite.SITE, site.getAddresses(), 0, clone))) {
+      site.awaitQuorum(0, 2);
 
-      assertThat(new DiskRegistry(clone, bookieId).getOwnId())
-          .isNotEqualTo(site.fetchStatus(0).getDiskId(bookieId));
+      assertThat(site.open(site.joinClient(), 0).readTexts()).containsExactly("a", "b");
     }
+  }
+
+  private String getBookieId(int index) {
+    return site.getAddresses().get(index).getBookieId();
+  }
+
+  /** Returns node 0's start once node 2, which it asks last, has accepted it. */
+  private long waitForStartId() {
+    return await()
+        .atMost(TaskQueue.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> site.fetchStatus(2).startIds().getOrDefault(getBookieId(0), 0L), id -> id > 0);
+  }
+
+  private StartClaim.Verdict claimStart(
+      int peerIndex, List<Long> startIds, List<String> unreachedBookieIds) throws IOException {
+    long diskId = site.fetchStatus(peerIndex).getDiskId(getBookieId(0));
+    return new RepairClient(site.getAddresses().get(peerIndex), TestSite.SITE, null)
+        .claimStart(new StartClaim(getBookieId(0), diskId, startIds), unreachedBookieIds);
   }
 
   private QueueNode startAtAnotherAddress(Path dataDirectory) throws IOException {

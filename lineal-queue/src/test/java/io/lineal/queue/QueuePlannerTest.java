@@ -46,7 +46,8 @@ final class QueuePlannerTest {
       for (QueueNodeAddress node : Sets.difference(Set.copyOf(nodes), downNodes)) {
         statuses.put(
             node,
-            new PeerStatus(DiskState.CURRENT, Map.of(), 0, Map.of(), inventory, membership, true));
+            new PeerStatus(
+                DiskState.CURRENT, Map.of(), Map.of(), 0, Map.of(), inventory, membership, true));
       }
       LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 1, membership.getEnsemble(0));
       QueueMembership next = new QueuePlanner(membership, Map.of(0, chain), statuses).planStep();
