@@ -11,6 +11,6 @@ Also, `node add` returned while there were four voters, seconds before the fifth
 
 **Fix.** An ensemble of an even size takes any ready node that gives no host an avoidable majority. A membership with an even number of voters is not stable.
 
-**Cost.** Votes still do not change while a voter that is not draining is down. By reading, if one of four voters fails in the seconds before the fifth vote, ZooKeeper needs the other three until that node returns or is drained.
+**Cost.** None. The failure of one of four voters was [bug 259](259-failed-fourth-voter.md).
 
 **Tests.** `QueuePlannerTest.addsAFifthHolderAfterTheFourthHasFailed` and `isNotStableWithFourVoters`. Both failed without the fix.

@@ -3,11 +3,22 @@ package io.lineal.queue;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.LedgerIds;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.apache.jute.BinaryInputArchive;
 
 /**
  * The metadata of a partition log, changed only by compare-and-set. Each epoch writes one ledger,
@@ -21,10 +32,24 @@ import java.util.List;
 record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ensemble ensemble) {
   static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of(), Ensemble.NONE);
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  private static final int UNCOMPRESSED_VERSION = 1;
+  private static final SharedValue.Format<LedgerChain> FORMAT =
+      new SharedValue.Format<>(
+          VERSION,
+          LedgerChain::write,
+          input -> read(input, LedgerChain::readLedgers),
+          Map.of(
+              UNCOMPRESSED_VERSION,
+              input -> read(input, in -> MetadataEncoding.readList(in, Ledger::read))));
 
   /** Entry 0 of the ledger of {@code epoch} has the position {@code startPosition}. */
-  record Ledger(long epoch, long startPosition) {}
+  record Ledger(long epoch, long startPosition) {
+    private static Ledger read(DataInput input) throws IOException {
+      return new Ledger(input.readLong(), input.readLong());
+    }
+  }
 
   /** Returns the epoch of the last writer, or 0. */
   long getEpoch() {
@@ -75,39 +100,61 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
   }
 
   private int findIndex(long position) {
-    int index = ledgers.size() - 1;
-    while (ledgers.get(index).startPosition() > position) {
-      index--;
-    }
-    return index;
+    int index =
+        Collections.binarySearch(
+            ledgers, new Ledger(0, position), Comparator.comparingLong(Ledger::startPosition));
+    return index >= 0 ? index : -index - 2;
   }
 
   byte[] encode() throws IOException {
-    return MetadataEncoding.encode(VERSION, this, LedgerChain::write);
+    return FORMAT.encode(this);
   }
 
   static LedgerChain decode(byte[] bytes) throws IOException {
-    return MetadataEncoding.decode(VERSION, bytes, LedgerChain::read);
+    return FORMAT.decode(bytes);
   }
 
   private static void write(DataOutput output, LedgerChain chain) throws IOException {
     output.writeLong(chain.openToken());
     output.writeLong(chain.firstPosition());
-    MetadataEncoding.writeList(
-        output,
-        chain.ledgers(),
-        (out, ledger) -> {
-          out.writeLong(ledger.epoch());
-          out.writeLong(ledger.startPosition());
-        });
+    writeLedgers(output, chain.ledgers());
     Ensemble.write(output, chain.ensemble());
   }
 
-  private static LedgerChain read(DataInput input) throws IOException {
+  private static LedgerChain read(DataInput input, MetadataEncoding.Decoder<List<Ledger>> decoder)
+      throws IOException {
     return new LedgerChain(
-        input.readLong(),
-        input.readLong(),
-        MetadataEncoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())),
-        Ensemble.read(input));
+        input.readLong(), input.readLong(), decoder.read(input), Ensemble.read(input));
+  }
+
+  /** Compresses the differences between the ledgers, because ZooKeeper limits a value to 1 MB. */
+  private static void writeLedgers(DataOutput output, List<Ledger> ledgers) throws IOException {
+    ByteBuffer differences = ByteBuffer.allocate(ledgers.size() * 2 * Long.BYTES);
+    Ledger previous = new Ledger(0, 0);
+    for (Ledger ledger : ledgers) {
+      differences.putLong(ledger.epoch() - previous.epoch());
+      differences.putLong(ledger.startPosition() - previous.startPosition());
+      previous = ledger;
+    }
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream stream = new DeflaterOutputStream(compressed)) {
+      stream.write(differences.array());
+    }
+    output.writeInt(compressed.size());
+    output.write(compressed.toByteArray());
+  }
+
+  private static List<Ledger> readLedgers(DataInput input) throws IOException {
+    byte[] compressed = MetadataEncoding.readBytes(input, BinaryInputArchive.maxBuffer);
+    try (InputStream stream = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
+      ByteBuffer differences = ByteBuffer.wrap(stream.readAllBytes());
+      List<Ledger> ledgers = new ArrayList<>();
+      for (Ledger last = new Ledger(0, 0); differences.hasRemaining(); ledgers.add(last)) {
+        last =
+            new Ledger(
+                last.epoch() + differences.getLong(), last.startPosition() + differences.getLong());
+      }
+      return ledgers;
+    }
   }
 }

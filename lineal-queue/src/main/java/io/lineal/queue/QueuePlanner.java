@@ -186,7 +186,7 @@ record QueuePlanner(
     List<QueueMember> voters = membership.listVoters();
     List<QueueMember> staying = voters.stream().filter(voter -> !voter.isDraining()).toList();
     if (!staying.stream().allMatch(this::hasCurrentVoters)) {
-      return Optional.empty();
+      return removeFailedVoter(voters);
     }
     int size = selectVoterCount();
     if (voters.size() > size) {
@@ -212,6 +212,20 @@ record QueuePlanner(
                     || (exceedsHostLimit && countOnHost(staying, member) < hostLimit))
         .min(Comparator.comparingLong(member -> countOnHost(staying, member)))
         .map(member -> membership.withMember(member.withVoter(true)));
+  }
+
+  /**
+   * Q3: removes the only voter that lags, if it is down and the number of voters is even. The
+   * others then tolerate one more failure. A node that only restarts its ZooKeeper peer has a
+   * status.
+   */
+  private Optional<QueueMembership> removeFailedVoter(List<QueueMember> voters) {
+    List<QueueMember> lagging = voters.stream().filter(voter -> !hasCurrentVoters(voter)).toList();
+    return voters.size() % 2 == 0
+            && lagging.size() == 1
+            && !statuses.containsKey(lagging.getFirst().address())
+        ? Optional.of(membership.withMember(lagging.getFirst().withVoter(false)))
+        : Optional.empty();
   }
 
   /** Returns the most votes, and the most copies of a log, that one host may have. */
@@ -282,8 +296,9 @@ record QueuePlanner(
   private boolean hasClosedLedgers(int partition, QueueMember holder) {
     PeerStatus status = statuses.get(holder.address());
     return status != null
-        && requireNonNull(chains.get(partition)).listClosedRanges(partition).stream()
-            .allMatch(status.inventory()::covers);
+        && status
+            .inventory()
+            .coversAll(requireNonNull(chains.get(partition)).listClosedRanges(partition));
   }
 
   private boolean isReady(QueueMember member) {

@@ -264,6 +264,44 @@ final class QueuePlannerTest {
     assertCopyCount(applySteps(membership), 5);
   }
 
+  @Test
+  void dropsTheVoteOfOneOfFourVotersThatFailsDuringAGrowth() {
+    for (int index = 0; index < 4; index++) {
+      QueueMembership membership = createGrowingMembership();
+      membership = membership.withMember(membership.members().get(3).withVoter(true));
+      downNodes = Set.of(nodes.get(index));
+
+      membership = applyPossibleSteps(membership);
+      assertThat(membership.listVoters())
+          .extracting(QueueMember::address)
+          .hasSize(3)
+          .doesNotContain(nodes.get(index));
+      downNodes = Set.of();
+
+      assertCopyCount(applySteps(membership), 5);
+    }
+  }
+
+  @Test
+  void dropsTheVoteOfOneOfFourVotersThatFailsDuringAReplacement() {
+    nodes = createNodes(0, 1, 2, 3);
+    for (int index = 1; index < 4; index++) {
+      QueueMembership membership =
+          QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId());
+      membership = membership.withMember(membership.members().get(3).withVoter(true));
+      downNodes = Set.of(nodes.get(index));
+
+      membership = applyPossibleSteps(membership);
+      assertThat(membership.listVoters())
+          .extracting(QueueMember::address)
+          .hasSize(3)
+          .doesNotContain(nodes.get(index));
+      downNodes = Set.of();
+
+      assertCopyCount(applySteps(membership), 3);
+    }
+  }
+
   private static void assertOneCopyPerHost(QueueMembership membership) {
     assertThat(membership.listHolders(0))
         .extracting(holder -> holder.address().host())
