@@ -44,7 +44,10 @@ Both original cases have no failed write at a ready node. Two idle nodes changed
 ## What remains
 
 - A partition with all its replicas on the other side, which needs four nodes. The nodes that lack it stay ready for their other keys. `SiteViewTest.readyNodeKnowsTheLeaderOfAPartitionThatItLacks` is expected to fail.
-- A cut while another node is down can leave no side with half of the members. No leader moves then.
+  No choice of ready nodes avoids those failures. If one side had every leader, a node on the other would lack the leader of one of its own partitions, and not be ready. So this arises only if no node can serve every key.
+  To such a node, the cut also looks like the death of both replicas, and taking all survivors out of the balancer would turn the failures of one partition into those of all.
+- A cut while another node is down can leave no side with half of the members. No leader moves then. `CutPolicyTest.lowerOfTwoSurvivorsLeadsDuringTheirCut` is expected to fail.
+  Leaving a dead node out of the count was rejected on paper. The lower survivor cannot see that node return on the other side, which is then a majority, and both sides would fence each other for as long as the cut lasts.
 - An idle leader learns of its replacement only at its next append, so the lower of two idle nodes can stay ready. Eight writes there all succeeded, in 1.6 s together.
 
 ## Cost

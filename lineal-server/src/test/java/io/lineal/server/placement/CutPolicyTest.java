@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each map has the nodes that the deciding node hears, and those that each of them hears. */
 class CutPolicyTest {
@@ -70,6 +71,19 @@ class CutPolicyTest {
 
     assertThat(runTicks(48, side)).isEqualTo(Decision.PASSIVE);
     assertThat(runTicks(1, side)).isEqualTo(KEEPING);
+  }
+
+  /** Node 2 has been dead for 10 s when nodes 0 and 1 lose each other. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 43: no side of a cut leads while another node is down",
+      withExceptions = AssertionError.class)
+  void lowerOfTwoSurvivorsLeadsDuringTheirCut() {
+    connectMembers(0, 1, 2);
+    hasClientInput = true;
+    runTicks(100, Map.of(0, List.of(0, 1), 1, List.of(0, 1)));
+
+    assertThat(runTicks(100, Map.of(0, List.of(0)))).isEqualTo(LEADING);
   }
 
   private void connectMembers(Integer... nodes) {
