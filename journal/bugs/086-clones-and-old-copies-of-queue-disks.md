@@ -32,7 +32,7 @@ So each start of an `ORIGINAL` disk gets a random **start ID** instead, which re
 - The peer also asks the node's address, and the starting node exits if another process serves there.
 - A running node exits if a peer has accepted a later start of its disk. That covers the clone of a running disk whose name has been moved, within a round of 500 ms. Until then the clone is a [snapshot](010-rolled-back-journal-votes.md).
 
-The cost is one synced file at the starting node and at each peer, and a second more at a start while a member is frozen. `queue_repair_protocol` is 3. `StartRegistryTest` and four cases of `DiskReplacementTest` test it;
+The cost is one synced file at the starting node and at each peer, and a second more at a start while a member is frozen. `queue_repair_protocol` is 3; its health request is unchanged, and is answered in version 2 too. `StartRegistryTest` and four cases of `DiskReplacementTest` test it;
 `twoClonesOfADiskGetDifferentIds` was expected to fail before.
 
 The bug stays open if the two clones' peers are not connected either. No fix exists while a majority must serve. Let clone A reach only B, and clone A' only C, and let B and C not reach each other. Each pair sees exactly what it would

@@ -44,6 +44,9 @@ final class RepairServer {
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
   private static final int MAX_CONNECTION_COUNT = 128;
 
+  /** The health request, which probes outside the queue send, is unchanged since this version. */
+  private static final int FIRST_HEALTH_VERSION = 2;
+
   /** The other connections are reserved, so that pollers cannot block a peer's catch-up. */
   static final int MAX_IDLE_CONNECTION_COUNT = 96;
 
@@ -101,8 +104,10 @@ final class RepairServer {
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
       for (int version = input.read(); version >= 0; version = input.read()) {
-        MetadataEncoding.checkVersion(version, VERSION);
         int type = input.readByte();
+        if (type != HEALTH_REQUEST || version != FIRST_HEALTH_VERSION) {
+          MetadataEncoding.checkVersion(version, VERSION);
+        }
         serveRequest(type, input, output);
         boolean isPoll = type == HEALTH_REQUEST || type == STATUS_REQUEST;
         if (!isPoll || openSockets.size() > MAX_IDLE_CONNECTION_COUNT) {
