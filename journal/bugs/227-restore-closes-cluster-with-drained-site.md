@@ -6,6 +6,6 @@ Found by a model tester of the operator's tools. The restore closed the cluster,
 
 **Cause.** A drained site takes no records, and nothing checked for one. [Bug 178](178-rebuild-command-in-closed-cluster.md) kept the operator from undraining it afterwards.
 
-**Fix.** The status has `any_drain_ordered`. Each pass checks it first, and waits 5 s for the news of an undrain before it refuses.
+**Fix.** The status has `drained_sites`. Each pass checks it first, and waits 5 s for the news of an undrain before it refuses.
 
 **Test.** `RestoreFaultTest.refusesClusterThatAClientWritesToAndLeavesItOpen`.

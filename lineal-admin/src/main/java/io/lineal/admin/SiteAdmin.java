@@ -108,6 +108,16 @@ public final class SiteAdmin {
         _ -> "the site does not serve");
   }
 
+  /** Returns the sites that are drained or draining in any partition, and so take no records. */
+  public List<Integer> fetchDrainedSites() throws IOException {
+    return nodes.fetchStatuses(this::hasAllLeaders).stream()
+        .flatMap(NodeStatus::streamReplicas)
+        .filter(ReplicaStatus::leader)
+        .flatMap(leader -> leader.siteCondition().drainedSites().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns the shortest {@code storage.tombstone_retention} of the nodes that answer. */
   public Duration fetchTombstoneRetention() throws IOException {
     return Duration.ofMillis(

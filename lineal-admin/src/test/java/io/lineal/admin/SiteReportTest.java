@@ -54,7 +54,7 @@ class SiteReportTest {
             List.of(),
             RestorePhase.NONE,
             /* drainOrdered= */ false,
-            /* anyDrainOrdered= */ false,
+            /* drainedSites= */ List.of(),
             hasSiteLeft ? List.of(0) : List.of(0, LEAVING_SITE),
             hasSiteLeft ? List.of(LEAVING_SITE) : List.of(),
             TakeoverCondition.UNKNOWN);

@@ -62,7 +62,7 @@ record RestoreAdmin(Admin admin) {
   /** A drained site takes no records. The news of an undrain takes a moment to arrive. */
   void checkUndrained() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (fetchConditions().stream().anyMatch(SiteCondition::anyDrainOrdered)) {
+    while (fetchConditions().stream().anyMatch(condition -> !condition.drainedSites().isEmpty())) {
       if (System.nanoTime() - startNanos > UNDRAIN_TIMEOUT.toNanos()) {
         throw new IOException(
             "a site of the cluster is drained; run `site undrain` for it, and then this command again");

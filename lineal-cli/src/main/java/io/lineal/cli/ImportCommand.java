@@ -1,7 +1,6 @@
 package io.lineal.cli;
 
 import io.lineal.admin.SiteAdmin;
-import io.lineal.admin.SiteReport;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
 import io.lineal.protocol.Limits;
@@ -88,11 +87,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   @Override
   int runWith(LinealClient client) throws IOException {
     SiteAdmin admin = new SiteAdmin(client, Limits.MAX_TIMEOUT, _ -> {});
-    SiteReport report = admin.awaitSettledReport();
-    int defaultSite =
-        masterSite == null
-            ? selectDefaultSite(client, report)
-            : SiteNames.findSite(client.getSiteNames(), masterSite);
+    List<Integer> unavailableSites =
+        Stream.concat(
+                admin.awaitSettledReport().formerSiteIds().stream(),
+                admin.fetchDrainedSites().stream())
+            .toList();
+    int defaultSite = selectDefaultSite(client, unavailableSites);
     ImportReceipt receipt =
         isStandardStream() || !Files.isRegularFile(Path.of(fileName))
             ? null
@@ -105,7 +105,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
         new BulkImporter(
             client,
             new BulkImporter.Settings(
-                defaultSite, startLine, maxRejectedCount, overwrite, report.formerSiteIds()),
+                defaultSite, startLine, maxRejectedCount, overwrite, unavailableSites),
             this);
     boolean complete;
     try (InputStream input =
@@ -165,11 +165,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   /** A drained site takes no records, so the cluster chooses their master as for any insert. */
-  private static int selectDefaultSite(LinealClient client, SiteReport report) {
-    return Stream.of(SiteReport.State.DRAINING, SiteReport.State.DRAINED, SiteReport.State.LEAVING)
-            .anyMatch(report::hasPartitionIn)
-        ? WriteRequest.AUTOMATIC_MASTER
-        : client.getSite();
+  private int selectDefaultSite(LinealClient client, List<Integer> unavailableSites) {
+    int site =
+        masterSite == null
+            ? client.getSite()
+            : SiteNames.findSite(client.getSiteNames(), masterSite);
+    return unavailableSites.contains(site) ? WriteRequest.AUTOMATIC_MASTER : site;
   }
 
   private boolean importInput(BulkImporter importer, InputStream input) {

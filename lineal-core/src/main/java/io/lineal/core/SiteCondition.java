@@ -16,7 +16,7 @@ import java.util.List;
  * @param awaitedSites the other sites without which the state does not advance
  * @param lostRanges the writes that this site's rebuilds may have lost
  * @param drainOrdered true if the site is drained or draining, which {@code RESTORING} hides
- * @param anyDrainOrdered true if that holds for any active site, which prevents a restore
+ * @param drainedSites the active sites for which that holds, which take no records
  * @param activeSites the sites that have joined and take part, this one included
  * @param inactiveSites the former sites
  */
@@ -28,7 +28,7 @@ public record SiteCondition(
     List<LostRange> lostRanges,
     RestorePhase restorePhase,
     boolean drainOrdered,
-    boolean anyDrainOrdered,
+    List<Integer> drainedSites,
     List<Integer> activeSites,
     List<Integer> inactiveSites,
     TakeoverCondition takeover) {
@@ -43,7 +43,7 @@ public record SiteCondition(
           List.of(),
           RestorePhase.NONE,
           false,
-          false,
+          List.of(),
           List.of(),
           List.of(),
           TakeoverCondition.UNKNOWN);
@@ -95,7 +95,10 @@ public record SiteCondition(
             .toList(),
         membership.getRestorePhase(),
         member.isDrainOrdered(),
-        membership.members().stream().anyMatch(each -> each.isActive() && each.isDrainOrdered()),
+        membership
+            .getActiveSites(SiteSet.EMPTY)
+            .filter(each -> membership.getMember(each).isDrainOrdered())
+            .toList(),
         membership.getActiveSites(SiteSet.EMPTY).toList(),
         membership.getInactiveSites().toList(),
         TakeoverCondition.UNKNOWN);
@@ -120,7 +123,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
-        anyDrainOrdered,
+        drainedSites,
         activeSites,
         inactiveSites,
         takeover);
@@ -135,7 +138,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
-        anyDrainOrdered,
+        drainedSites,
         activeSites,
         inactiveSites,
         takeover);
@@ -150,7 +153,7 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         drainOrdered,
-        anyDrainOrdered,
+        drainedSites,
         activeSites,
         inactiveSites,
         newTakeover);

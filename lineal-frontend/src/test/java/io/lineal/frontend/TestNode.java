@@ -248,7 +248,7 @@ public final class TestNode implements NodeView, AutoCloseable {
                 List.of(),
                 RestorePhase.NONE,
                 /* drainOrdered= */ false,
-                /* anyDrainOrdered= */ false,
+                /* drainedSites= */ List.of(),
                 List.of(),
                 List.of(),
                 TakeoverCondition.UNKNOWN),

@@ -63,6 +63,7 @@ final class MigrationTest {
           .assertSuccess();
       runAt(cluster, "import", writeRows(List.of("late"), "drained")).assertSuccess();
       assertThat(readRecords(cluster, List.of("late"))).containsExactly(Map.of("pass", "drained"));
+      checkRowsOfDrainedSite(cluster);
     }
   }
 
@@ -104,6 +105,16 @@ final class MigrationTest {
       assertThat(readRecords(restored, keys)).isEqualTo(readRecords(old, keys));
       runAt(restored, "restore", backup, "--resume").assertFailure(1, "has finished");
     }
+  }
+
+  private void checkRowsOfDrainedSite(LocalCluster cluster) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("drained.csv"),
+            "key,master_site,pass\nnamed,us-west,1\nunnamed,,2\n");
+    runAt(cluster, "import", file, "--site", "us-east", "--master-site", "us-west").assertSuccess();
+    assertThat(readRecords(cluster, List.of("named", "unnamed")))
+        .containsExactly(Map.of("pass", "1"), Map.of("pass", "2"));
   }
 
   /** The read waits for the delete of the expired record. */

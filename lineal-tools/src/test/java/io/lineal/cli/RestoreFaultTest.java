@@ -276,7 +276,7 @@ final class RestoreFaultTest {
             () ->
                 NodeStatus.parseJson(admin.getNodeStatusAsync(admin.getLeader(0)).join())
                     .streamReplicas()
-                    .noneMatch(replica -> replica.siteCondition().anyDrainOrdered()));
+                    .allMatch(replica -> replica.siteCondition().drainedSites().isEmpty()));
   }
 
   private void healSource() {

@@ -25,14 +25,15 @@ public final class BulkImporter {
    * @param startLine rows that start before this line are ignored
    * @param maxRejectedCount the import stops once more rows than this are invalid
    * @param overwrite true to replace records that only imports have written
-   * @param formerSites the sites that were removed or taken over, which an older export can name
+   * @param unavailableSites the sites that are drained, removed or taken over, which an older
+   *     export can name
    */
   public record Settings(
       int defaultMasterSite,
       long startLine,
       long maxRejectedCount,
       boolean overwrite,
-      List<Integer> formerSites) {}
+      List<Integer> unavailableSites) {}
 
   /**
    * The rows processed so far.
@@ -133,18 +134,18 @@ public final class BulkImporter {
     List<String> names = client.getSiteNames();
     try {
       int site = SiteNames.findSite(names, siteName);
-      if (!settings.formerSites().contains(site)) {
+      if (!settings.unavailableSites().contains(site)) {
         return site;
       }
     } catch (IllegalArgumentException e) {
-      if (settings.formerSites().stream().allMatch(site -> SiteNames.hasSite(names, site))) {
+      if (settings.unavailableSites().stream().allMatch(site -> SiteNames.hasSite(names, site))) {
         throw e;
       }
     }
     if (reportedSiteNames.size() < Limits.MAX_SITE_COUNT && reportedSiteNames.add(siteName)) {
       listener.onWarning(
           lineNumber,
-          "site '%s' is not an active site of the cluster; its rows get the default home site"
+          "site '%s' is drained, or not an active site of the cluster; its rows get the default home site"
               .formatted(siteName));
     }
     return settings.defaultMasterSite();

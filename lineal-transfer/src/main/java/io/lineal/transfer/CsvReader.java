@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class CsvReader implements RowReader {
   private static final int PREFIX_BYTES = 1 << 16;
 
+  private static final String NULL_MARKER = "\\N";
+
   /** For which a writer of TSV encloses a cell. Excel does so for a comma too. */
   private static final Pattern NEEDS_QUOTES = Pattern.compile("[\t\r\n\",]");
 
@@ -36,15 +38,15 @@ public final class CsvReader implements RowReader {
   private final List<String> headerCells;
   private final List<String> header;
 
-  /** A file with an encoding column, such as an export, means every character as it stands. */
-  private final boolean exact;
+  private final RepeatedHeaders repeatedHeaders;
 
-  /** An export's quotes always enclose. */
+  /** An export's quotes always enclose, and it means every character as it stands. */
   private final boolean isExport;
 
   /** A writer that quotes the header also quotes cells that do not need it. */
   private final boolean isHeaderQuoted;
 
+  private boolean isLastRowExact;
   private boolean hasEnclosingQuotes;
   private boolean hasLiteralQuotes;
   private long firstEnclosedLine;
@@ -57,7 +59,7 @@ public final class CsvReader implements RowReader {
     this.headerCells = Objects.requireNonNull(cellReader.readCells());
     this.isHeaderQuoted = IntStream.range(0, headerCells.size()).allMatch(cellReader::isQuoted);
     this.header = headerCells.stream().map(String::strip).toList();
-    this.exact = header.stream().anyMatch(name -> Row.isSameColumn(name, Row.ENCODING));
+    this.repeatedHeaders = new RepeatedHeaders(header, keyColumn);
     this.isExport = CsvFormatter.isExportHeader(header);
     checkEncoding(header);
     List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
@@ -103,9 +105,10 @@ public final class CsvReader implements RowReader {
       throw new IllegalArgumentException(
           "the row has " + cells.size() + " cells; the header has " + header.size());
     }
-    if (!exact && cells.equals(headerCells)) {
+    if (repeatedHeaders.isSameHeader(cells)) {
       throw new IllegalArgumentException("the row repeats the header");
     }
+    isLastRowExact = isExact(cells);
     Map<String, String> columns = new LinkedHashMap<>();
     for (int index = 0; index < cells.size(); index++) {
       if (!cells.get(index).isEmpty()) {
@@ -114,7 +117,7 @@ public final class CsvReader implements RowReader {
       }
     }
     Row row = Row.fromColumns(columns, keyColumn);
-    if (!exact) {
+    if (!isLastRowExact) {
       row.checkKeyIsTrimmed();
     }
     return row;
@@ -122,7 +125,7 @@ public final class CsvReader implements RowReader {
 
   @Override
   public @Nullable String findWarning(Row row) {
-    return !exact && TOTALS_KEY.matcher(row.key()).matches()
+    return !isLastRowExact && TOTALS_KEY.matcher(row.key()).matches()
         ? "the key '%s' suggests a spreadsheet's row of totals; it is imported like any other row"
             .formatted(row.key())
         : null;
@@ -138,6 +141,8 @@ public final class CsvReader implements RowReader {
       List<String> cells = cellReader.readCells();
       if (cells != null) {
         checkEncoding(cells);
+        checkNotOtherHeader(cells);
+        checkNoNullMarker(cells);
         checkQuotes(cells);
         checkNoAmbiguity();
         if (firstEnclosedLine == 0
@@ -157,6 +162,42 @@ public final class CsvReader implements RowReader {
               e.getMessage(),
               firstEnclosedLine),
           e);
+    }
+  }
+
+  /** A row with an encoding means every character as it stands. */
+  private boolean isExact(List<String> cells) {
+    return isExport
+        || IntStream.range(0, Math.min(cells.size(), header.size()))
+            .anyMatch(
+                index ->
+                    Row.isSameColumn(header.get(index), Row.ENCODING)
+                        && !cells.get(index).isEmpty());
+  }
+
+  private void checkNotOtherHeader(List<String> cells) throws IOException {
+    if (repeatedHeaders.isDifferentHeader(cells)) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "line %d: the row is a header whose columns differ from the first one's; import the rows from here on as a separate file",
+              getLineNumber()));
+    }
+  }
+
+  /** The marker shows a dump in which backslashes in other cells are escapes too. */
+  private void checkNoNullMarker(List<String> cells) throws IOException {
+    for (int index = 0; index < cells.size(); index++) {
+      if (cells.get(index).equals(NULL_MARKER) && !cellReader.isQuoted(index) && !isExact(cells)) {
+        throw new IOException(
+            String.format(
+                Locale.ROOT,
+                "line %d: column %d is %s, a database dump's null; dump as CSV with empty cells for nulls and no backslash escapes, or give the row the %s 'text' if that is the value",
+                getLineNumber(),
+                index + 1,
+                NULL_MARKER,
+                Row.ENCODING));
+      }
     }
   }
 
@@ -188,6 +229,7 @@ public final class CsvReader implements RowReader {
   private void checkQuotesOfPrefix() throws IOException {
     for (List<String> cells = readCellsOfPrefix(); cells != null; cells = readCellsOfPrefix()) {
       checkQuotes(cells);
+      checkNoNullMarker(cells);
     }
     checkNoAmbiguity(); // Joined rows, which lose more than quotes, are reported first.
   }

@@ -1,0 +1,87 @@
+package io.lineal.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.lineal.transfer.CsvDialect.Quotes;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files whose rows would be stored with other contents than their authors meant. */
+class CsvAmbiguityTest {
+  private static final String FIRST_PART = "key,email,hash\nuser:1,ada@example.com,1\n";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key,hash,email", "Email,KEY,hash", "\uFEFFkey,email,name"})
+  void stopsAtAHeaderWithOtherColumns(String header) throws IOException {
+    CsvReader reader = openCsv(FIRST_PART + header + "\n", Quotes.AUTO);
+    assertThat(reader.readRow()).isNotNull();
+
+    assertThatIOException()
+        .isThrownBy(reader::readRow)
+        .withMessageContainingAll("line 3", "header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Key,Email,Hash", "\uFEFFkey,email,hash"})
+  void rejectsOnlyTheRowOfAnEquivalentHeader(String header) throws IOException {
+    CsvReader reader = openCsv("key,email,hash\n" + header + "\nuser:2,b,2\n", Quotes.AUTO);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(reader::readRow)
+        .withMessageContaining("repeats the header");
+    assertThat(requireNonNull(reader.readRow()).key()).isEqualTo("user:2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"column:5,key,email", "key,a@example.com,1", "email,email,1"})
+  void readsARowWhoseValuesAreColumnNames(String row) throws IOException {
+    assertThat(openCsv("key,email,hash\n" + row + "\n", Quotes.AUTO).readRow()).isNotNull();
+  }
+
+  @Test
+  void checksTheKeyOfARowWithAnEmptyEncodingCell() throws IOException {
+    CsvReader reader =
+        openCsv(
+            "key,name,lineal_encoding\nuser:1 ,Ada,\nuser:2 ,Ada,text\nTotal,2,\n", Quotes.AUTO);
+
+    assertThatIllegalArgumentException().isThrownBy(reader::readRow);
+    assertThat(requireNonNull(reader.readRow()).key()).isEqualTo("user:2 ");
+    assertThat(reader.findWarning(requireNonNull(reader.readRow()))).contains("totals");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Quotes.class)
+  void stopsAtTheNullMarkerOfADumpBeforeAnyRow(Quotes quotes) {
+    assertThatIOException()
+        .isThrownBy(() -> openCsv("key\ttoken\nuser:1\ta\\\\b\nuser:2\t\\N\n", quotes))
+        .withMessageContainingAll("line 3", "\\N");
+  }
+
+  @Test
+  void stopsAtANullMarkerBeyondThePrefix() throws IOException {
+    CsvReader reader = openCsv("key,token\na," + "x".repeat(70_000) + "\nb,\\N\n", Quotes.AUTO);
+    assertThat(reader.readRow()).isNotNull();
+
+    assertThatIOException().isThrownBy(reader::readRow).withMessageContaining("line 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key,token\na,\"\\N\"\n", "key,token,lineal_encoding\na,\\N,text\n"})
+  void readsANullMarkerThatIsMeantAsText(String text) throws IOException {
+    assertThat(requireNonNull(openCsv(text, Quotes.AUTO).readRow()).fields())
+        .isEqualTo(Map.of("token", "\\N"));
+  }
+
+  private static CsvReader openCsv(String text, Quotes quotes) throws IOException {
+    return CsvReader.open(new ByteArrayInputStream(text.getBytes(UTF_8)), Row.KEY, null, quotes);
+  }
+}
