@@ -11,7 +11,7 @@ Model testers of the clients saw the first case once, and suspected the second f
 
 **Fix.** A connection that holds an eighth of a port's buffers gets no result from the last eighth. A native connection may always have 32 KiB of waiting names.
 
-**What remains.** Eight connections can still fill the buffers together, and the front ends share one client with its limit of requests in flight: one connection's `EXISTS` of 32,768 keys, 20 at once, got most commands of another refused. Preventing that needs quotas.
+**What remains.** Eight connections can still fill the buffers together. For commands with thousands of keys, see [bug 273](273-large-commands-exclude-small-ones.md).
 
 **Cost.** One connection can use seven eighths of the buffers for results.
 

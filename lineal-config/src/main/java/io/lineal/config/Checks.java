@@ -25,6 +25,16 @@ public final class Checks {
     return parseWith(HostPort::parseHost, host);
   }
 
+  /** A node's JVM has no IPv6 stack, so it could neither listen on nor reach such an address. */
+  static String checkNodeHost(String text) {
+    String host = checkHost(text);
+    if (host.contains(":")) {
+      throw new ConfigException(
+          "'%s' is an IPv6 address; expected a host name or an IPv4 address".formatted(text));
+    }
+    return host;
+  }
+
   /** Calls a {@code parser} that throws {@link IllegalArgumentException} for invalid text. */
   static <T> T parseWith(Function<String, T> parser, String text) {
     try {

@@ -151,7 +151,7 @@ final class ConfigReader {
             id,
             site,
             section.getValue("name", Checks::checkName),
-            section.getValue("host", Checks::checkHost),
+            section.getValue("host", Checks::checkNodeHost),
             readPort(section, "native_port"),
             readPort(section, "http_port"),
             readPort(section, "resp_port"),
@@ -182,7 +182,7 @@ final class ConfigReader {
         new QueueNodeConfig(
             site,
             section.getValue("name", Checks::checkName),
-            section.getValue("host", Checks::checkHost),
+            section.getValue("host", Checks::checkNodeHost),
             readPort(section, "bookie_port"),
             readPort(section, "zookeeper_port"),
             readPort(section, "quorum_port"),
@@ -203,8 +203,8 @@ final class ConfigReader {
 
   private static String readListenHost(TomlSection section) {
     return section
-        .findValue("listen_host", Checks::checkHost)
-        .orElseGet(() -> section.getValue("host", Checks::checkHost));
+        .findValue("listen_host", Checks::checkNodeHost)
+        .orElseGet(() -> section.getValue("host", Checks::checkNodeHost));
   }
 
   private static int readPort(TomlSection section, String key) {

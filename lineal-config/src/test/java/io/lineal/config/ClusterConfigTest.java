@@ -185,6 +185,7 @@ class ClusterConfigTest {
           name = "west-1"       | name = "WEST-0"       | 20 | node name west-0 is already used
           name = "west-1"       | name = "../x"         | 21 | name '../x' must be
           host = "127.0.0.1"    | host = "storage.test" | 13 | not a loopback address
+          host = "127.0.0.1"    | host = "::1"          | 15 | is an IPv6 address
           http_port = 1001      | # removed             | 13 | missing key 'sites.storage_nodes.http_port'
           west = "60ms"         | north = "60ms"        | 38 | unknown key 'sites.round_trips.north'
           """)

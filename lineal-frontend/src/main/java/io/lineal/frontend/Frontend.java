@@ -12,6 +12,7 @@ import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.monitor.PeerClient;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
+import io.lineal.frontend.redis.LargeCommandLimit;
 import io.lineal.frontend.redis.RedisProtocol;
 import io.lineal.frontend.redis.ScanCoverage;
 import io.lineal.frontend.service.RecordService;
@@ -66,6 +67,7 @@ public final class Frontend implements AutoCloseable {
             loops.shards());
     RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
     ScanCoverage coverage = new ScanCoverage(node);
+    LargeCommandLimit largeCommands = new LargeCommandLimit();
     Future<?> leaderSampler =
         loops
             .http()
@@ -94,6 +96,7 @@ public final class Frontend implements AutoCloseable {
                 /* standalone= */ false,
                 redisRecords,
                 coverage,
+                largeCommands,
                 redis::getConnectionCount));
       }
       Optional<Address> standaloneAddress = self.findStandaloneRespAddress();
@@ -108,6 +111,7 @@ public final class Frontend implements AutoCloseable {
                 /* standalone= */ true,
                 redisRecords,
                 coverage,
+                largeCommands,
                 redis::getConnectionCount));
       }
     } catch (IOException exception) {

@@ -28,6 +28,7 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
@@ -47,6 +48,7 @@ public final class InMemorySite implements LinealClient {
   private volatile long clusterId = 42;
   private final AtomicInteger readCount = new AtomicInteger();
   private volatile boolean stallsReads;
+  private volatile CompletableFuture<Boolean> readGate = completedFuture(true);
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
   /** Makes the next write wait for the returned future, and fail if that fails. */
@@ -58,6 +60,17 @@ public final class InMemorySite implements LinealClient {
 
   public void failNextWrite(LinealException failure) {
     holdNextWrite().completeExceptionally(failure);
+  }
+
+  /** Applies the update of another client, which passes the writes that are held. */
+  public void applyUngatedUpdate(String key, Map<String, String> fields) {
+    applyWrite(Write.update(fields).toRequest(0, Key.of(key), 0, 0));
+  }
+
+  /** Makes the results of all later reads of the client wait for the returned future. */
+  public CompletableFuture<Boolean> holdReads() {
+    readGate = new CompletableFuture<>();
+    return readGate;
   }
 
   /** Makes every later read of the client fail at its timeout, as without a queue quorum. */
@@ -100,7 +113,7 @@ public final class InMemorySite implements LinealClient {
     }
     observeVersion(session, key, record.getVersion());
     List<byte[]> names = options.fieldNames();
-    return completedFuture(names == null ? record : record.selectFields(names));
+    return readGate.thenApply(_ -> names == null ? record : record.selectFields(names));
   }
 
   @Override

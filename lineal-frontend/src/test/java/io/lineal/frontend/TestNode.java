@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
@@ -60,6 +61,7 @@ public final class TestNode implements NodeView, AutoCloseable {
       new RequestDiagnostics(0, site -> site == 0 ? "eu" : "us");
   private final ClusterConfig config;
   private final Frontend frontend;
+  private final AtomicInteger unreadyCheckCount = new AtomicInteger();
   private volatile boolean ready = true;
   private volatile boolean peerReachable = true;
   private volatile boolean hidesRecords;
@@ -184,6 +186,10 @@ public final class TestNode implements NodeView, AutoCloseable {
     ready = value;
   }
 
+  public void failNextReadinessChecks(int count) {
+    unreadyCheckCount.set(count);
+  }
+
   /** Makes local reads show each record as absent, as one that has expired by this node's clock. */
   public void hideRecords() {
     hidesRecords = true;
@@ -205,7 +211,7 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   @Override
   public boolean isReady() {
-    return ready;
+    return unreadyCheckCount.getAndUpdate(count -> Math.max(count - 1, 0)) == 0 && ready;
   }
 
   @Override

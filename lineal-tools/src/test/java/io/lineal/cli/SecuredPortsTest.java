@@ -29,6 +29,7 @@ import io.lineal.queue.ledger.LedgerMessage;
 import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.queue.net.Channels;
+import io.lineal.queue.net.LedgerServer;
 import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.CertificateAuthority;
 import io.lineal.security.Credential;
@@ -45,6 +46,7 @@ import io.netty.channel.EventLoop;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +54,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +71,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every port serves a node's certificate and no other, also after the CA has been replaced. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -113,6 +117,94 @@ final class SecuredPortsTest {
   void bookieRefusesAClientThatSkipsTls() throws IOException {
     try (Socket socket = connectPlain(queueNode.bookiePort())) {
       assertThat(isHelloAnswered(socket)).isFalse();
+    }
+  }
+
+  /** The handshake's timeout would close the second connection together with the first. */
+  @Test
+  void bookieClosesItsOldestHandshakeBeyondTheLimit() throws IOException {
+    SSLContext context = secured.createContext(issueCredential(secured.readAuthority(), 3600));
+    await()
+        .atMost(SecuredCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> {
+              List<Socket> sockets = new ArrayList<>();
+              try {
+                while (sockets.size() <= LedgerServer.MAX_HANDSHAKE_COUNT) {
+                  sockets.add(connectPlain(queueNode.bookiePort()));
+                }
+                sockets.getFirst().getInputStream().readAllBytes();
+                return isHelloAnswered(startTls(context, sockets.get(1)));
+              } finally {
+                for (Socket socket : sockets) {
+                  socket.close();
+                }
+              }
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 97: a node certificate cannot be revoked",
+      withExceptions = AssertionError.class)
+  void refusesANodeCertificateThatWasReplaced() throws IOException {
+    StorageNodeConfig node = secured.getNode();
+    SSLContext replaced = new NodeTls(secured.getSecurityDirectory(), node.name()).getContext();
+    long reloadCount = countReloads(node);
+    secured.runCommand("certs", "renew", node.name()).assertSuccess();
+    await().atMost(SecuredCluster.TIMEOUT).until(() -> countReloads(node) > reloadCount);
+
+    assertThatThrownBy(() -> sendHello(replaced, new HelloFrame(0, 1, getClusterIdentity())))
+        .isInstanceOf(IOException.class);
+  }
+
+  /**
+   * No node starts with another host's certificate, so the test listens in place of one. The third
+   * node has no quorum, and therefore keeps sending its votes.
+   */
+  @Test
+  void zooKeeperPeerRefusesTheCertificateOfAnotherHost() throws IOException {
+    List<QueueNodeConfig> stopped = secured.getSite().queueNodes().subList(0, 2);
+    try {
+      for (QueueNodeConfig node : stopped) {
+        secured.getCluster().stopNode(node.name());
+      }
+      assertThat(receivesPeerIdentity(queueNode.host())).isTrue();
+      assertThat(receivesPeerIdentity("other.test")).isFalse();
+    } finally {
+      for (QueueNodeConfig node : stopped) {
+        secured.getCluster().startNode(node.name());
+      }
+      secured.getCluster().waitUntilReady(SecuredCluster.TIMEOUT);
+    }
+  }
+
+  /**
+   * Presents a certificate for {@code host} on the election port of {@link #queueNode}. Returns
+   * true if the peer that connects goes on to name the node that it expects.
+   */
+  private boolean receivesPeerIdentity(String host) throws IOException {
+    Credential credential =
+        secured.readAuthority().issueCredential("test", host, Instant.now().plusSeconds(3600));
+    try (ServerSocket listener =
+        secured
+            .createContext(credential)
+            .getServerSocketFactory()
+            .createServerSocket(queueNode.electionPort(), 0, InetAddress.getLoopbackAddress())) {
+      // The peer's own timeout can end a connection before its first byte.
+      String input =
+          await()
+              .atMost(SecuredCluster.TIMEOUT)
+              .ignoreExceptionsInstanceOf(IOException.class)
+              .until(() -> readUntilClose(listener), text -> !text.isEmpty());
+      return input.contains(queueNode.getBookieAddress().toString());
+    }
+  }
+
+  private static String readUntilClose(ServerSocket listener) throws IOException {
+    try (Socket socket = listener.accept()) {
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
     }
   }
 

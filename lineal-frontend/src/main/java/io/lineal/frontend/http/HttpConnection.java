@@ -2,6 +2,7 @@ package io.lineal.frontend.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.NodeSecurity;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param worker the connection's first thread, for work that is too long for a replica's
  * @param security null if the cluster has none
  */
-record HttpConnection(Channel channel, Executor worker, @Nullable NodeSecurity security) {
+record HttpConnection(
+    Channel channel, Executor worker, @Nullable NodeSecurity security, ConnectionGuard guard) {
   /**
    * Adds {@code WWW-Authenticate} to a 401. Basic makes a browser ask for the status page's token.
    * A script whose token was refused does not get it, because the dialog would hold the 401 back
@@ -44,6 +46,12 @@ record HttpConnection(Channel channel, Executor worker, @Nullable NodeSecurity s
    * @throws AuthenticationException if the request has neither
    */
   AccessPolicy authenticateRequest(HttpHeaders headers) {
+    AccessPolicy policy = findPolicy(headers);
+    guard.recordAuthentication();
+    return policy;
+  }
+
+  private AccessPolicy findPolicy(HttpHeaders headers) {
     if (security == null) {
       return AccessPolicy.UNRESTRICTED;
     }

@@ -48,7 +48,7 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpHandler(
             guard,
             dispatcher,
-            new HttpConnection(pipeline.channel(), pipeline.channel().eventLoop(), security),
+            new HttpConnection(pipeline.channel(), pipeline.channel().eventLoop(), security, guard),
             shards,
             () -> draining));
   }
@@ -56,6 +56,11 @@ public final class HttpProtocol implements Listener.Protocol {
   @Override
   public boolean servesOverflow() {
     return true;
+  }
+
+  @Override
+  public boolean requiresCredential() {
+    return security != null;
   }
 
   /** Makes every later response tell its client to close the connection. */

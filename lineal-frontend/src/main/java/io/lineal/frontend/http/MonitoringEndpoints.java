@@ -7,6 +7,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Probes, metrics, status, key lookup and the static files. */
 record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor monitor) {
@@ -29,11 +32,14 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
+  private static final long READINESS_POLL_MILLIS = 25;
+  private static final int MAX_READINESS_POLL_COUNT = 16;
+
   void addRoutes(EndpointDispatcher dispatcher) {
     Map<String, EndpointDispatcher.Endpoint> endpoints =
         Map.ofEntries(
             Map.entry("/health/live", _ -> completedFuture(describeHealth("live"))),
-            Map.entry("/health/ready", this::checkReadiness),
+            Map.entry("/health/ready", request -> checkReadiness(request, 1)),
             Map.entry("/metrics", this::scrapeMetrics),
             Map.entry("/v1/status", this::getNodeStatus),
             Map.entry("/v1/cluster", this::getClusterStatus),
@@ -51,14 +57,27 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
     endpoints.forEach((path, endpoint) -> dispatcher.addRoute(GET, path, List.of(), endpoint));
   }
 
-  private CompletableFuture<Response> checkReadiness(ApiRequest request) {
-    if (!node.view().isReady()) {
-      throw new Problem(
-          SERVICE_UNAVAILABLE,
-          "not_ready",
-          "the node has not caught up, is impaired or cut from another, or its certificate has expired");
+  /**
+   * Waits out a handover, during which the partition has no leader. Otherwise all nodes with one of
+   * its replicas would fail their probes together, although they hold and then serve its requests.
+   */
+  private CompletableFuture<Response> checkReadiness(ApiRequest request, int pollCount) {
+    boolean lacksLeader =
+        IntStream.range(0, node.config().partitionCount())
+            .anyMatch(partition -> node.view().getLeader(partition) < 0);
+    if (node.view().isReady()) {
+      return completedFuture(describeHealth("ready"));
     }
-    return completedFuture(describeHealth("ready"));
+    if (lacksLeader && pollCount < MAX_READINESS_POLL_COUNT) {
+      return completedFuture(request)
+          .thenComposeAsync(
+              _ -> checkReadiness(request, pollCount + 1),
+              delayedExecutor(READINESS_POLL_MILLIS, MILLISECONDS, request.worker()));
+    }
+    throw new Problem(
+        SERVICE_UNAVAILABLE,
+        "not_ready",
+        "the node has not caught up, is impaired or cut from another, or its certificate has expired");
   }
 
   private static Response describeHealth(String state) {

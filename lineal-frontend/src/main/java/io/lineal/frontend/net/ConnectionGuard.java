@@ -2,7 +2,10 @@ package io.lineal.frontend.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.net.UnauthenticatedConnections;
+import io.lineal.security.AuthenticationException;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
@@ -39,6 +42,9 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   private volatile long progressNanos = System.nanoTime();
   private volatile boolean discarding;
   private @Nullable Future<?> timer;
+
+  /** Null once the port can no longer close this connection in favour of a new one. */
+  private @Nullable Runnable authenticationAction;
 
   /** {@code overflowAdmission} is null for a connection within the port's limit. */
   ConnectionGuard(
@@ -156,6 +162,31 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** Returns false if this connection can be closed at any time, and may only serve a probe. */
   public boolean tryAdmitRequest() {
     return overflowAdmission == null || overflowAdmission.getAsBoolean();
+  }
+
+  /** Keeps {@code channel} in {@code unauthenticated} until {@link #recordAuthentication}. */
+  void awaitAuthentication(Channel channel, UnauthenticatedConnections unauthenticated) {
+    unauthenticated.add(channel);
+    authenticationAction =
+        () -> {
+          if (!unauthenticated.remove(channel)) {
+            var _ = channel.close();
+            throw new AuthenticationException(describeConnectionLimit());
+          }
+        };
+  }
+
+  /**
+   * Notes that the connection has presented a valid credential.
+   *
+   * @throws AuthenticationException if the port has already begun to close it, so that no request
+   *     may take effect
+   */
+  public void recordAuthentication() {
+    if (authenticationAction != null) {
+      authenticationAction.run();
+      authenticationAction = null;
+    }
   }
 
   public String describeConnectionLimit() {

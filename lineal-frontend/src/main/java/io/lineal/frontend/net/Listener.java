@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import io.lineal.net.UnauthenticatedConnections;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -31,6 +32,11 @@ public final class Listener implements AutoCloseable {
     default boolean servesOverflow() {
       return false;
     }
+
+    /** Returns true if the handlers call {@link ConnectionGuard#recordAuthentication}. */
+    default boolean requiresCredential() {
+      return false;
+    }
   }
 
   /** Connections above the limit get an error reply, and those above this margin get none. */
@@ -53,6 +59,7 @@ public final class Listener implements AutoCloseable {
   private final ConnectionLimits limits;
   private final @Nullable NodeTls tls;
   private final OverflowConnections overflow;
+  private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
   private final AtomicLong sharedUsage = new AtomicLong();
   private final ChannelGroup connections =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -65,7 +72,8 @@ public final class Listener implements AutoCloseable {
     this.overflow = new OverflowConnections(Math.max(REFUSAL_MARGIN, limits.maxConnections() / 4));
   }
 
-  public void bind(
+  /** Returns the port, which the system chooses if {@code address} has port 0. */
+  public int bind(
       InetSocketAddress address,
       EventLoopGroup group,
       Class<? extends ServerChannel> channelClass,
@@ -97,11 +105,14 @@ public final class Listener implements AutoCloseable {
           "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
     }
     serverChannels.add(binding.channel());
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   private void accept(Channel channel, Protocol protocol) {
     connections.add(channel);
-    int excessCount = connections.size() - overflow.getCount() - limits.maxConnections();
+    int excessCount =
+        closeUnauthenticatedConnections(
+            connections.size() - overflow.getCount() - limits.maxConnections(), protocol);
     boolean overflows = excessCount > 0 && protocol.servesOverflow();
     if (overflows) {
       overflow.add(channel);
@@ -121,6 +132,9 @@ public final class Listener implements AutoCloseable {
             sharedUsage,
             () -> connections.size() >= limits.maxConnections(),
             overflows ? () -> overflow.tryAdmit(channel) : null);
+    if (protocol.requiresCredential() && excessCount <= 0) {
+      guard.awaitAuthentication(channel, unauthenticated);
+    }
     channel.pipeline().addLast(guard);
     protocol.addHandlers(channel.pipeline(), guard);
     if (excessCount > 0 && !overflows) {
@@ -128,6 +142,23 @@ public final class Listener implements AutoCloseable {
           .pipeline()
           .fireUserEventTriggered(new ConnectionGuard.Overload(guard.describeConnectionLimit()));
     }
+  }
+
+  /**
+   * Closes up to {@code excessCount} connections, and returns the remaining excess. A port with
+   * overflow connections keeps a few, or concurrent probes would close each other.
+   */
+  private int closeUnauthenticatedConnections(int excessCount, Protocol protocol) {
+    int keptCount = protocol.servesOverflow() ? REFUSAL_MARGIN : 0;
+    int remainingCount = excessCount;
+    while (remainingCount > 0 && unauthenticated.getCount() > keptCount) {
+      Channel closed = unauthenticated.closeOldest();
+      if (closed != null) {
+        connections.remove(closed);
+        remainingCount--;
+      }
+    }
+    return remainingCount;
   }
 
   /**

@@ -15,8 +15,10 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +62,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private final Queue<Exchange> running = new ArrayDeque<>();
   private long startedCount;
   private volatile long lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
+  private volatile long lastWriteTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
+  private boolean draining;
+  private boolean suspended;
   private boolean closed;
   private boolean advanceScheduled;
   private @Nullable EventLoop nextEventLoop;
@@ -128,6 +133,32 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
         : DeadlineClock.SYSTEM.getNanos();
   }
 
+  /** Notes that a write has timed out. Thread-safe. */
+  protected final void recordWriteTimeout() {
+    lastWriteTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
+  }
+
+  /**
+   * Returns false if a write that starts now must end within its timeout, even where a longer one
+   * is safe. It would delay a drain, or let other writes time out, or keep them in their sender's
+   * buffer, where their wait does not count.
+   */
+  protected final boolean mayExtendWriteTimeout(Arrival arrival) {
+    return !draining && !suspended && arrival.receivedNanos() - lastWriteTimeoutNanos > 0;
+  }
+
+  /** Returns the requests whose replies are unsent, in order. */
+  protected final Iterator<Q> iterateRequests() {
+    return Stream.concat(running.stream(), waiting.stream())
+        .map(exchange -> exchange.request)
+        .iterator();
+  }
+
+  /** Returns true if the socket may hold input that has not been read. */
+  protected final boolean hasUnreadInput() {
+    return guard.getArrivals().hasBacklog();
+  }
+
   /** Ends the connection after the requests that have started. No later one takes effect. */
   protected final void dropWaitingRequests() {
     finishing = true;
@@ -193,6 +224,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       finishing = true;
       scheduleAdvance(context);
     } else if (event instanceof ConnectionGuard.Drain) {
+      draining = true;
       dropWaitingRequests();
       recordReadTimeout();
       scheduleAdvance(context);
@@ -262,6 +294,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void setReading(ChannelHandlerContext context, boolean reading) {
+    suspended = !reading;
     guard.getArrivals().setSuspended(!reading);
     context.channel().config().setAutoRead(reading);
   }

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The supported commands, and {@code COMMAND}, from which clients learn how to route them. */
 final class CommandTable {
@@ -28,6 +29,10 @@ final class CommandTable {
 
     Keys(int lastIndex) {
       this.lastIndex = lastIndex;
+    }
+
+    List<byte[]> selectWords(List<byte[]> words) {
+      return words.subList(1, this == ALL ? words.size() : 1 + lastIndex);
     }
 
     List<Key> extract(List<byte[]> words) {
@@ -83,6 +88,10 @@ final class CommandTable {
   /** Adds a command that touches no record and runs at once, on the connection's event loop. */
   void addLocal(String name, int arity, Function<Invocation, Reply> action) {
     addRead(name, arity, Keys.NONE, call -> completedFuture(action.apply(call)));
+  }
+
+  @Nullable Command findCommand(String keyword) {
+    return commands.get(keyword);
   }
 
   Command getCommand(String keyword) {

@@ -23,17 +23,25 @@ final class ConnectionState {
   private final long id;
   private final boolean readsLatest;
   private final @Nullable Authenticator authenticator;
+  private final Runnable onAuthentication;
   private Principal principal;
   private String name = "";
   private boolean resp3;
+  private boolean resendsPipelines;
   private boolean readOnly;
 
   /**
    * Creates a state that needs {@link #authenticate}, unless {@code authenticator} is null.
    *
    * @param readsLatest true if the cluster requires {@code LATEST} of all Redis reads
+   * @param onAuthentication runs before a valid token takes effect
    */
-  ConnectionState(long id, boolean readsLatest, @Nullable Authenticator authenticator) {
+  ConnectionState(
+      long id,
+      boolean readsLatest,
+      @Nullable Authenticator authenticator,
+      Runnable onAuthentication) {
+    this.onAuthentication = onAuthentication;
     this.authenticator = authenticator;
     this.principal = authenticator == null ? Principal.UNRESTRICTED : UNAUTHENTICATED;
     this.id = id;
@@ -54,6 +62,17 @@ final class ConnectionState {
           "a client name has at most 256 printable ASCII characters, and no space");
     }
     name = newName;
+  }
+
+  void setLibraryName(String upperCaseName) {
+    resendsPipelines = upperCaseName.startsWith("GO-REDIS");
+  }
+
+  /**
+   * Returns true if the client is known to answer {@code TRYAGAIN} with a {@link PipelineResend}.
+   */
+  boolean resendsPipelines() {
+    return resendsPipelines;
   }
 
   boolean isResp3() {
@@ -89,6 +108,7 @@ final class ConnectionState {
       if (!user.equals(DEFAULT_USER) && !user.equalsIgnoreCase(candidate.getPolicy().getName())) {
         return false;
       }
+      onAuthentication.run();
       principal = candidate;
       return true;
     } catch (AuthenticationException _) {

@@ -3,6 +3,7 @@ package io.lineal.frontend.redis;
 import io.lineal.protocol.Key;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -58,14 +59,16 @@ final class KeyedQueue {
   }
 
   private @Nullable CompletableFuture<?> findPredecessors(List<Key> keys) {
-    CompletableFuture<?> predecessors = null;
-    for (Key key : keys) {
-      CompletableFuture<?> previous = lastTasks.get(key);
-      if (previous != null) {
-        predecessors =
-            predecessors == null ? previous : CompletableFuture.allOf(predecessors, previous);
-      }
+    if (keys.size() <= 1) {
+      return keys.isEmpty() ? null : lastTasks.get(keys.getFirst());
     }
-    return predecessors;
+    // Many keys share a predecessor, which must not cost a future for each of them.
+    CompletableFuture<?>[] predecessors =
+        keys.stream()
+            .map(lastTasks::get)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toArray(CompletableFuture<?>[]::new);
+    return predecessors.length == 0 ? null : CompletableFuture.allOf(predecessors);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.lineal.frontend.net.Arrival;
 import io.lineal.protocol.Key;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,10 @@ final class PendingRetries {
   private static final class Entry {
     final long commandHash;
     int missingRetryCount;
+
+    /** The time of the refusal that raised {@link #missingRetryCount} from 0. */
+    long firstRefusalNanos;
+
     long refusalNanos;
     boolean overtaken;
 
@@ -52,16 +57,19 @@ final class PendingRetries {
    * Notes a write that is about to run. Returns false if it is the retry of one that a later write
    * has overtaken.
    */
-  synchronized boolean tryStartWrite(Invocation call, long arrivalNanos) {
-    Set<Entry> entries = findEntries(call.keys(), arrivalNanos);
+  synchronized boolean tryStartWrite(List<Key> keys, List<byte[]> words, Arrival arrival) {
+    Set<Entry> entries = findEntries(keys, arrival.earliestNanos());
     if (entries.isEmpty()) {
       return true;
     }
-    long commandHash = computeHash(call.words());
+    long commandHash = computeHash(words);
     boolean overtaken = false;
     for (Entry entry : entries) {
       if (entry.commandHash == commandHash) {
-        entry.missingRetryCount = Math.max(entry.missingRetryCount - 1, 0);
+        // An identical write that was pipelined behind the refused one is no retry.
+        if (arrival.receivedNanos() - entry.firstRefusalNanos > 0) {
+          entry.missingRetryCount = Math.max(entry.missingRetryCount - 1, 0);
+        }
         overtaken |= entry.overtaken;
       }
     }
@@ -69,38 +77,41 @@ final class PendingRetries {
   }
 
   /** Notes a write that was not refused. */
-  synchronized void recordAcceptedWrite(Invocation call, long arrivalNanos) {
-    Set<Entry> entries = findEntries(call.keys(), arrivalNanos);
+  synchronized void recordAcceptedWrite(List<Key> keys, List<byte[]> words, long arrivalNanos) {
+    Set<Entry> entries = findEntries(keys, arrivalNanos);
     if (!entries.isEmpty()) {
-      long commandHash = computeHash(call.words());
+      long commandHash = computeHash(words);
       entries.forEach(entry -> entry.overtaken |= entry.commandHash != commandHash);
     }
   }
 
-  /** Returns true if the retry of a different write to a key of {@code call} may still arrive. */
-  synchronized boolean hasOtherRetry(Invocation call, long arrivalNanos) {
-    return findEntries(call.keys(), arrivalNanos).stream()
-        .anyMatch(entry -> entry.commandHash != computeHash(call.words()));
+  /** Returns true if the retry of a different write to one of {@code keys} may still arrive. */
+  synchronized boolean hasOtherRetry(List<Key> keys, List<byte[]> words, long arrivalNanos) {
+    return findEntries(keys, arrivalNanos).stream()
+        .anyMatch(entry -> entry.commandHash != computeHash(words));
   }
 
   /**
    * Notes that a write gets {@code TRYAGAIN}, after {@link #hasOtherRetry} has returned false for
    * it. Returns false if there is no room to remember it.
    */
-  synchronized boolean tryAddRetry(Invocation call, long arrivalNanos, long nowNanos) {
-    if (entriesByKeyHash.size() + call.keys().size() > MAX_KEY_COUNT) {
+  synchronized boolean tryAddRetry(
+      List<Key> keys, List<byte[]> words, long arrivalNanos, long nowNanos) {
+    if (entriesByKeyHash.size() + keys.size() > MAX_KEY_COUNT) {
       entriesByKeyHash.values().removeIf(entry -> entry.isExpired(arrivalNanos));
-      if (entriesByKeyHash.size() + call.keys().size() > MAX_KEY_COUNT) {
+      if (entriesByKeyHash.size() + keys.size() > MAX_KEY_COUNT) {
         return false;
       }
     }
     Entry entry =
-        findEntries(call.keys(), arrivalNanos).stream()
+        findEntries(keys, arrivalNanos).stream()
             .findAny()
-            .orElseGet(() -> new Entry(computeHash(call.words())));
-    entry.missingRetryCount++;
+            .orElseGet(() -> new Entry(computeHash(words)));
+    if (entry.missingRetryCount++ == 0) {
+      entry.firstRefusalNanos = nowNanos;
+    }
     entry.refusalNanos = nowNanos;
-    call.keys().forEach(key -> entriesByKeyHash.put(key.getHash(), entry));
+    keys.forEach(key -> entriesByKeyHash.put(key.getHash(), entry));
     return true;
   }
 

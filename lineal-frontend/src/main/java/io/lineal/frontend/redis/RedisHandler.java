@@ -13,6 +13,7 @@ import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.SharedRead;
+import io.lineal.frontend.service.WriteChain;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
@@ -38,6 +39,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   /** The reply to a read can be as large as a record. */
   private static final int MAX_RUNNING_READ_COUNT = 128;
 
+  /** With this many keys in its running commands, a connection starts no further one. */
+  private static final int MAX_RUNNING_KEY_COUNT = 8192;
+
   private static final int REQUEST_BYTES = 192;
   static final int WORD_BYTES = 24;
 
@@ -50,33 +54,52 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   private static final Reply CANCELLED = Reply.error("REFUSED the connection has closed");
 
-  /** A reply, and the protocol version that was in effect for its command. */
-  record Result(Reply reply, boolean resp3) {}
+  /**
+   * A reply, and the protocol version that was in effect for its command.
+   *
+   * @param beginsPipeline true if all earlier commands had their replies when this one started
+   */
+  record Result(Reply reply, boolean resp3, boolean beginsPipeline) {}
 
+  private final RespDecoder decoder;
   private final CommandTable commands;
   private final RecordService records;
   private final SlotMap slots;
+  private final LargeCommandLimit largeCommands;
   private final ConnectionState state;
   private final KeyedQueue queue;
   private final WriteGate writeGate = new WriteGate();
   private final Queue<Long> runningReadSequences = new ArrayDeque<>();
 
+  /** By sequence, the key counts of the running commands that have several keys. */
+  private final Map<Long, Integer> runningKeyCounts = new HashMap<>();
+
+  private int runningKeyCount;
+  private long lastSentSequence;
+
   /** By key, the read of the commands at the end of its queue, while none of them has started. */
   private final Map<Key, SharedRead> unstartedReads = new HashMap<>();
+
+  /** By key, the chain of the writes that have waited for an earlier command. */
+  private final Map<Key, WriteChain> writeChains = new HashMap<>();
 
   private final TransactionGuard transactionGuard = new TransactionGuard();
 
   RedisHandler(
       ConnectionGuard guard,
+      RespDecoder decoder,
       CommandTable commands,
       RecordService records,
       SlotMap slots,
+      LargeCommandLimit largeCommands,
       ConnectionState state,
       Executor eventLoop) {
     super(guard, WINDOW_SIZE, /* readsRepliesLate= */ true);
+    this.decoder = decoder;
     this.commands = commands;
     this.records = records;
     this.slots = slots;
+    this.largeCommands = largeCommands;
     this.state = state;
     this.queue = new KeyedQueue(eventLoop);
   }
@@ -99,7 +122,8 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       reply = completedFuture(Errors.toReply(exception));
     }
     boolean resp3 = state.isResp3();
-    return reply.thenApply(value -> new Result(value, resp3));
+    boolean beginsPipeline = sequence == lastSentSequence + 1;
+    return reply.thenApply(value -> new Result(value, resp3, beginsPipeline));
   }
 
   private CompletableFuture<Reply> submitCommand(
@@ -119,11 +143,39 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
         return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
       }
     }
+    Supplier<CompletableFuture<Reply>> submission =
+        () -> enqueueCommand(command, words, keys, principal, sequence, arrival, results);
+    if (keys.size() < LargeCommandLimit.MIN_KEY_COUNT) {
+      return submission.get();
+    }
+    int keyCount = keys.size();
+    if (largeCommands.tryAcquire(keyCount)) {
+      return submission.get().whenComplete((_, _) -> largeCommands.release(keyCount));
+    }
+    if (command.write()) {
+      writeGate.recordShedCommand(sequence);
+    }
+    return completedFuture(Reply.error("REFUSED " + LargeCommandLimit.CAUSE));
+  }
+
+  private CompletableFuture<Reply> enqueueCommand(
+      Command command,
+      List<byte[]> words,
+      List<Key> keys,
+      Principal principal,
+      long sequence,
+      Arrival arrival,
+      ResultBudget results) {
     if (!command.write()) {
       runningReadSequences.add(sequence);
     }
+    if (keys.size() > 1) {
+      runningKeyCounts.put(sequence, keys.size());
+      runningKeyCount += keys.size();
+    }
     ReadOptions chosenOptions = state.getReadOptions();
     SharedRead sharedRead = findSharedRead(command, keys);
+    WriteChain writeChain = findWriteChain(command, keys);
     boolean followsShedCommand = writeGate.followsShedCommand(arrival);
     return queue.submit(
         keys,
@@ -136,7 +188,13 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
           long readStartNanos =
               command.write() ? arrival.earliestNanos() : getReadStartNanos(arrival);
           Caller caller =
-              new Caller(policy, results, arrival.earliestNanos(), readStartNanos, sharedRead);
+              new Caller(
+                  policy,
+                  results,
+                  arrival.earliestNanos(),
+                  readStartNanos,
+                  sharedRead,
+                  mayExtendWriteTimeout(arrival) ? writeChain : null);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
           Invocation call = new Invocation(words, keys, options, caller, state);
           return command.write() && followsShedCommand
@@ -152,6 +210,16 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     }
     keys.forEach(unstartedReads::remove);
     return null;
+  }
+
+  private @Nullable WriteChain findWriteChain(Command command, List<Key> keys) {
+    if (!command.write() || keys.size() != 1 || !queue.isBusy(keys.getFirst())) {
+      return null;
+    }
+    if (writeChains.size() > WINDOW_SIZE) {
+      writeChains.keySet().removeIf(key -> !queue.isBusy(key));
+    }
+    return writeChains.computeIfAbsent(keys.getFirst(), _ -> new WriteChain());
   }
 
   private static AccessPolicy authorizeCommand(Command command, Principal principal) {
@@ -176,25 +244,35 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     if (isClosed()) {
       return completedFuture(CANCELLED);
     }
-    Supplier<CompletableFuture<Reply>> task =
+    Supplier<CompletableFuture<Reply>> action =
         () ->
             runOrRedirect(command, call).exceptionally(failure -> convertFailure(command, failure));
-    return command.write() ? writeGate.runWrite(call, sequence, arrival, task) : task.get();
+    Supplier<CompletableFuture<Reply>> task =
+        state.resendsPipelines() ? () -> action.get().thenApply(Reply::withoutTryAgain) : action;
+    return command.write()
+        ? writeGate.runWrite(call, sequence, arrival, task)
+        : writeGate.runRead(call, sequence, arrival, readsAnyReplica(command, call), task);
+  }
+
+  private boolean readsAnyReplica(Command command, Invocation call) {
+    return !command.write()
+        && records.selectReadLevel(call.caller(), call.readOptions()) == ReadLevel.ANY;
   }
 
   private Reply convertFailure(Command command, Throwable failure) {
-    if (!command.write()
-        && LinealException.unwrap(failure) instanceof RefusedException refusal
+    if (LinealException.unwrap(failure) instanceof RefusedException refusal
         && refusal.getStatus() == Status.DEADLINE_EXCEEDED) {
-      recordReadTimeout();
+      if (command.write()) {
+        recordWriteTimeout();
+      } else {
+        recordReadTimeout();
+      }
     }
     return Errors.toReply(failure);
   }
 
   private CompletableFuture<Reply> runOrRedirect(Command command, Invocation call) {
-    boolean anyReplica =
-        !command.write()
-            && records.selectReadLevel(call.caller(), call.readOptions()) == ReadLevel.ANY;
+    boolean anyReplica = readsAnyReplica(command, call);
     Reply redirect =
         call.keys().isEmpty() || anyReplica ? null : slots.findRedirect(call.getKey().getSlot());
     return redirect == null ? command.action().run(call) : completedFuture(redirect);
@@ -202,20 +280,27 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected void handleReplySent(long sequence, Arrival arrival) {
+    lastSentSequence = sequence;
     writeGate.handleReplySent(sequence, arrival);
     if (!runningReadSequences.isEmpty() && runningReadSequences.element() == sequence) {
       runningReadSequences.remove();
+    }
+    Integer keyCount = runningKeyCount == 0 ? null : runningKeyCounts.remove(sequence);
+    if (keyCount != null) {
+      runningKeyCount -= keyCount;
     }
   }
 
   @Override
   protected void handleIdle() {
     writeGate.handleIdle();
+    writeChains.clear();
   }
 
   @Override
   protected boolean mayStartRequest() {
-    return runningReadSequences.size() < MAX_RUNNING_READ_COUNT;
+    return runningReadSequences.size() < MAX_RUNNING_READ_COUNT
+        && runningKeyCount < MAX_RUNNING_KEY_COUNT;
   }
 
   /** Keeps commands without arguments, which begin and end transactions. */
@@ -236,7 +321,23 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected ByteBuf encode(RedisRequest request, Result result) {
-    return RespWriter.encodeReply(result.reply(), result.resp3());
+    Reply reply = result.reply();
+    return RespWriter.encodeReply(
+        mayResendAppliedWrite(result) ? Reply.withoutTryAgain(reply) : reply, result.resp3());
+  }
+
+  /**
+   * Covers a go-redis client that does not name itself. A cluster port is exempt, because its other
+   * clients rely on {@code TRYAGAIN}, and repeat only the refused command.
+   */
+  private boolean mayResendAppliedWrite(Result result) {
+    return result.beginsPipeline()
+        && slots.isStandalone()
+        && result.reply() instanceof Reply.Refusal refusal
+        && refusal.invitesRetry()
+        && (decoder.hasIncompleteCommand()
+            || hasUnreadInput()
+            || PipelineResend.mayRepeatWrite(iterateRequests(), commands));
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class RedisProtocol implements Listener.Protocol {
   private final SlotMap slots;
   private final @Nullable Authenticator authenticator;
   private final RecordService records;
+  private final LargeCommandLimit largeCommands;
   private final boolean readsLatest;
 
   public RedisProtocol(
@@ -38,11 +39,13 @@ public final class RedisProtocol implements Listener.Protocol {
       boolean standalone,
       RecordService records,
       ScanCoverage coverage,
+      LargeCommandLimit largeCommands,
       IntSupplier connectionCount) {
     view = node.view();
     slots = new SlotMap(node, portIndex, standalone);
     authenticator = node.security() == null ? null : node.security().authenticator();
     this.records = records;
+    this.largeCommands = largeCommands;
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node::countSites).addTo(commands);
@@ -56,13 +59,32 @@ public final class RedisProtocol implements Listener.Protocol {
   }
 
   @Override
+  public boolean requiresCredential() {
+    return authenticator != null;
+  }
+
+  @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
     pipeline.channel().config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
     RemoteInputNotifier.addToChannel(pipeline.channel(), view::recordClientInput);
     ConnectionState state =
-        new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);
+        new ConnectionState(
+            lastConnectionId.incrementAndGet(),
+            readsLatest,
+            authenticator,
+            guard::recordAuthentication);
+    RespDecoder decoder =
+        new RespDecoder(guard::releaseInput, () -> guard.chargeInput(RedisHandler.WORD_BYTES));
     pipeline.addLast(
-        new RespDecoder(guard::releaseInput, () -> guard.chargeInput(RedisHandler.WORD_BYTES)),
-        new RedisHandler(guard, commands, records, slots, state, pipeline.channel().eventLoop()));
+        decoder,
+        new RedisHandler(
+            guard,
+            decoder,
+            commands,
+            records,
+            slots,
+            largeCommands,
+            state,
+            pipeline.channel().eventLoop()));
   }
 }

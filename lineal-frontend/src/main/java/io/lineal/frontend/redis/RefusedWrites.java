@@ -1,5 +1,7 @@
 package io.lineal.frontend.redis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.frontend.net.Arrival;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a client's retry from reordering its pipelined writes. If a write is refused and the next
  * write to the same key is accepted, the retry of the first overwrites the second. So a refusal is
  * repeated for every write to its keys that arrives before the refusal has been sent. {@link
- * PendingRetries} covers the writes that arrive later.
+ * PendingRetries} covers the writes that arrive later. The refusal of a read counts too, because
+ * its retry would see those writes.
  *
  * <p>One instance serves one connection. Sequences are those of its commands. Thread-safe.
  */
@@ -27,7 +30,7 @@ final class RefusedWrites {
   private static final long MAX_REPETITION_NANOS = Limits.DEFAULT_TIMEOUT.toNanos();
 
   /** Bounds the memory of a pipeline that never pauses, and whose writes are all refused. */
-  private static final int MAX_SENT_ENTRY_COUNT = 1 << 16;
+  private static final int MAX_SENT_KEY_COUNT = 1 << 16;
 
   private static final class Entry {
     final List<Key> keys;
@@ -35,6 +38,9 @@ final class RefusedWrites {
 
     /** The entry of the first refusal, which is this one unless it is a repetition. */
     final Entry origin;
+
+    /** Set at an origin once it, or a repetition, has invited the retry of a write. */
+    boolean expectsRetry;
 
     boolean sent;
     long sentNanos;
@@ -54,6 +60,7 @@ final class RefusedWrites {
   private final Map<Key, Entry> entriesByKey = new HashMap<>();
   private final Map<Long, Entry> unsentEntries = new HashMap<>();
   private final Queue<Entry> sentEntries = new ArrayDeque<>();
+  private int sentKeyCount;
 
   synchronized void add(long sequence, List<Key> keys, Reply.Refusal reply) {
     addEntry(sequence, new Entry(keys, reply, null));
@@ -72,10 +79,29 @@ final class RefusedWrites {
     return null;
   }
 
+  /** Notes that the refusal of the write {@code sequence} invites its retry. */
+  synchronized void expectRetry(long sequence) {
+    requireNonNull(unsentEntries.get(sequence)).origin.expectsRetry = true;
+  }
+
+  /**
+   * Returns the refusal of a write to one of {@code keys} whose retry a read would pass, if any.
+   */
+  synchronized Reply.@Nullable Refusal findRetriedRefusal(List<Key> keys, Arrival arrival) {
+    for (Key key : keys) {
+      Entry entry = entriesByKey.get(key);
+      if (entry != null && entry.origin.expectsRetry && entry.affectsWrite(arrival)) {
+        return entry.reply;
+      }
+    }
+    return null;
+  }
+
   /** Forgets all refusals, once every command that has arrived has its reply. */
   synchronized void clear() {
     if (!sentEntries.isEmpty()) {
       sentEntries.clear();
+      sentKeyCount = 0;
       entriesByKey.clear();
     }
   }
@@ -92,10 +118,12 @@ final class RefusedWrites {
       entry.sent = true;
       entry.sentNanos = DeadlineClock.SYSTEM.getNanos();
       sentEntries.add(entry);
+      sentKeyCount += entry.keys.size();
     }
-    while (sentEntries.size() > MAX_SENT_ENTRY_COUNT
+    while (sentKeyCount > MAX_SENT_KEY_COUNT
         || (!sentEntries.isEmpty() && !sentEntries.element().affectsWrite(arrival))) {
       Entry expired = sentEntries.remove();
+      sentKeyCount -= expired.keys.size();
       expired.keys.forEach(key -> entriesByKey.remove(key, expired));
     }
   }

@@ -36,6 +36,13 @@ interface Reply {
     }
   }
 
+  /** Returns {@code reply}, or {@code REFUSED} in place of {@code TRYAGAIN}. */
+  static Reply withoutTryAgain(Reply reply) {
+    return reply instanceof Refusal refusal && !refusal.isRedirect()
+        ? refusal.withoutRetry()
+        : reply;
+  }
+
   static Reply status(String text) {
     return writer -> writer.writeStatus(text);
   }

@@ -58,6 +58,11 @@ final class RespDecoder extends ByteToMessageDecoder {
     this.onInputSkipped = onInputSkipped;
   }
 
+  /** Returns true if a part of a command has arrived. */
+  boolean hasIncompleteCommand() {
+    return remainingWordCount > 0 || actualReadableBytes() > 0;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (failed) {

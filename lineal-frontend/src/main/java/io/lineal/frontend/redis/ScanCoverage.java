@@ -2,6 +2,8 @@ package io.lineal.frontend.redis;
 
 import io.lineal.config.Placement;
 import io.lineal.frontend.NodeContext;
+import io.lineal.status.NodeStatus;
+import io.lineal.status.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,7 +19,10 @@ import java.util.Set;
 public final class ScanCoverage {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
 
-  /** While a site starts, a partition is led by whichever node is first. */
+  /**
+   * While a new cluster starts, a partition is led by whichever node is first. Such a lead counts
+   * only once the partition has a record, or has been at its preferred leader, or after this time.
+   */
   private static final Duration START_DURATION = Duration.ofMinutes(1);
 
   private record Claim(int partition, int endpointId) {}
@@ -32,7 +37,23 @@ public final class ScanCoverage {
   }
 
   /** Records what this node leads, because the other nodes tell their clients so. */
-  public synchronized void sampleLeaders() {
+  public void sampleLeaders() {
+    if (!recordLeaders()) {
+      var _ = node.view().collectStatus().thenAccept(this::settlePartitionsWithRecords);
+    }
+  }
+
+  private synchronized void settlePartitionsWithRecords(NodeStatus status) {
+    for (ReplicaReport report : status.replicas()) {
+      if (report.store() != null && report.store().recordCount() > 0) {
+        settledPartitions.add(report.status().partition());
+      }
+    }
+    recordLeaders();
+  }
+
+  /** Returns true if all partitions are settled. */
+  private synchronized boolean recordLeaders() {
     Placement placement = node.view().getPlacement();
     boolean hasStarted = System.nanoTime() - startNanos > START_DURATION.toNanos();
     int selfId = node.self().id();
@@ -55,6 +76,7 @@ public final class ScanCoverage {
         claims.add(new Claim(partition, new Endpoint(node.self(), portIndex).getId()));
       }
     }
+    return settledPartitions.size() == node.config().partitionCount();
   }
 
   /** Records a topology that a client is about to get, with one range for each partition. */
@@ -68,7 +90,7 @@ public final class ScanCoverage {
    * Returns the ID of each partition's owner, which is the port of {@code slots} if it covers it.
    */
   synchronized List<Integer> getOwnerIds(SlotMap slots) {
-    sampleLeaders();
+    recordLeaders();
     int selfId = slots.getSelf().getId();
     List<Integer> ownerIds = new ArrayList<>(slots.getOwnerIds());
     for (int partition = 0; partition < ownerIds.size(); partition++) {

@@ -16,7 +16,6 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Status;
-import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
 import java.util.List;
 import java.util.Map;
@@ -88,11 +87,11 @@ record StringCommands(RecordService records) {
 
   /**
    * Writes unless the key exists. A record without fields, which another interface can leave, is
-   * present at its master, but reads as absent here.
+   * present at its master, but reads as absent here. An identity with excluded fields may not
+   * replace it, and is told so.
    */
   private CompletableFuture<Boolean> tryCreate(Invocation call, Write write) {
-    AccessPolicy policy = call.caller().policy();
-    if (!policy.hasRight(Right.READ) || policy.hasExcludedFields()) {
+    if (!call.caller().policy().hasRight(Right.READ)) {
       return tryWrite(call, write.ifAbsent());
     }
     return records

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which writes of one connection run, and which refusals may invite a retry. Stock clients
  * repeat {@code TRYAGAIN} and {@code MOVED} by themselves, and pass {@code REFUSED} to the
- * application. The writes to one key must pass one at a time.
+ * application. The commands on one key must pass one at a time.
  */
 final class WriteGate {
   /** After a longer wait, the client may have sent later writes to the successor of this node. */
@@ -47,13 +47,13 @@ final class WriteGate {
   /** Returns the reply to {@code call}. The result of {@code write} must not fail. */
   CompletableFuture<Reply> runWrite(
       Invocation call, long sequence, Arrival arrival, Supplier<CompletableFuture<Reply>> write) {
-    if (!pendingRetries.tryStartWrite(call, arrival.earliestNanos())) {
+    if (!pendingRetries.tryStartWrite(call.keys(), call.words(), arrival)) {
       refusedWrites.add(sequence, call.keys(), OVERTAKEN);
       return completedFuture(OVERTAKEN);
     }
     Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, call.keys(), arrival);
     if (repeated != null) {
-      return completedFuture(selectReply(call, arrival, repeated));
+      return completedFuture(selectReply(call, sequence, arrival, repeated));
     }
     return write
         .get()
@@ -61,9 +61,35 @@ final class WriteGate {
             reply -> {
               if (reply instanceof Reply.Refusal refusal) {
                 refusedWrites.add(sequence, call.keys(), refusal);
-                return selectReply(call, arrival, refusal);
+                return selectReply(call, sequence, arrival, refusal);
               }
-              pendingRetries.recordAcceptedWrite(call, arrival.earliestNanos());
+              pendingRetries.recordAcceptedWrite(
+                  call.keys(), call.words(), arrival.earliestNanos());
+              return reply;
+            });
+  }
+
+  /**
+   * Returns the reply to a read. It must neither pass the retry of an earlier write, unless it
+   * {@code acceptsStaleData}, nor be passed by a later write while its own retry is to come.
+   */
+  CompletableFuture<Reply> runRead(
+      Invocation call,
+      long sequence,
+      Arrival arrival,
+      boolean acceptsStaleData,
+      Supplier<CompletableFuture<Reply>> read) {
+    Reply.Refusal repeated =
+        acceptsStaleData ? null : refusedWrites.findRetriedRefusal(call.keys(), arrival);
+    return (repeated == null ? read.get() : CompletableFuture.<Reply>completedFuture(repeated))
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refusal refusal
+                  && refusal.invitesRetry()
+                  && !call.keys().isEmpty()
+                  && refusedWrites.repeatRefusal(sequence, call.keys(), arrival) == null) {
+                refusedWrites.add(sequence, call.keys(), refusal);
+              }
               return reply;
             });
   }
@@ -80,14 +106,19 @@ final class WriteGate {
     refusedWrites.clear();
   }
 
-  private Reply selectReply(Invocation call, Arrival arrival, Reply.Refusal refusal) {
+  private Reply selectReply(
+      Invocation call, long sequence, Arrival arrival, Reply.Refusal refusal) {
     long nowNanos = DeadlineClock.SYSTEM.getNanos();
     long arrivalNanos = arrival.earliestNanos();
     boolean invitesRetry =
         refusal.invitesRetry()
             && nowNanos - arrivalNanos < MAX_RETRY_AGE_NANOS
-            && !pendingRetries.hasOtherRetry(call, arrivalNanos)
-            && (refusal.isRedirect() || pendingRetries.tryAddRetry(call, arrivalNanos, nowNanos));
+            && !pendingRetries.hasOtherRetry(call.keys(), call.words(), arrivalNanos)
+            && (refusal.isRedirect()
+                || pendingRetries.tryAddRetry(call.keys(), call.words(), arrivalNanos, nowNanos));
+    if (invitesRetry) {
+      refusedWrites.expectRetry(sequence);
+    }
     return invitesRetry ? refusal : refusal.withoutRetry();
   }
 }

@@ -327,6 +327,16 @@ final class HttpApiTest {
   }
 
   @Test
+  void readinessProbeWaitsOutAHandoverButNotALastingLackOfALeader() throws Exception {
+    node.setLeader(0, -1);
+    node.failNextReadinessChecks(3);
+    assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200);
+
+    node.setReady(false);
+    assertProblem(sendGet("/health/ready"), 503, "not caught up");
+  }
+
+  @Test
   void servesProbesAndStaticFiles() throws Exception {
     assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200);
     node.setReady(false);

@@ -1,10 +1,11 @@
 package io.lineal.frontend.redis;
 
+import static io.lineal.frontend.TestIdentities.addServiceIdentity;
+import static io.lineal.frontend.TestIdentities.createSecuredConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.ConsistencyRules;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.TestNode;
@@ -13,8 +14,6 @@ import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
-import io.lineal.security.Identity;
-import io.lineal.security.Right;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.SecurityLoader;
 import io.lineal.security.Tokens;
@@ -25,19 +24,16 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RedisIdentityTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -51,7 +47,7 @@ final class RedisIdentityTest {
 
   @Test
   void removalReachesCommandsThatWaitForTheirKey(@TempDir Path directory) throws IOException {
-    ClusterConfig config = createSecuredConfig(directory);
+    ClusterConfig config = createSecuredConfig(node, directory);
     String token = Tokens.generateToken();
     try (SecurityAdmin admin = new SecurityAdmin(config);
         Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
@@ -78,7 +74,7 @@ final class RedisIdentityTest {
   @Test
   void identityWithExcludedFieldsNeitherDeletesARecordNorDetectsThem(@TempDir Path directory)
       throws IOException {
-    ClusterConfig config = createSecuredConfig(directory);
+    ClusterConfig config = createSecuredConfig(node, directory);
     String token = Tokens.generateToken();
     node.getSite().update("visible", Map.of("name", "Ada"));
     node.getSite().update("hidden", Map.of("password", "secret"));
@@ -96,14 +92,34 @@ final class RedisIdentityTest {
     }
   }
 
-  /** The refusal can also arrive as a reset of the connection. */
+  /** Both keys read as absent, so "the key exists" would contradict the identity's reads. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 97: connections without a credential count towards the port's limit",
-      withExceptions = {AssertionError.class, SocketException.class})
+  void setIfAbsentOfAnIdentityWithExcludedFieldsIsRefusedForARecordWithoutVisibleOnes(
+      @TempDir Path directory) throws IOException {
+    ClusterConfig config = createSecuredConfig(node, directory);
+    String token = Tokens.generateToken();
+    node.getSite().update("emptied", Map.of("name", "Ada"));
+    node.getSite().update("hidden", Map.of("password", "secret"));
+    try (SecurityAdmin admin = new SecurityAdmin(config);
+        Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
+      addServiceIdentity(admin, token, List.of("password"));
+      try (TestSocket service = new TestSocket(bindRedisPort(listener, config))) {
+        assertThat(service.call("AUTH " + token)).isEqualTo("+OK");
+        assertThat(service.call("SET new 1 NX")).isEqualTo("+OK");
+        assertThat(service.call("SET emptied 1 NX")).isEqualTo("$-1");
+        assertThat(service.call("HDEL emptied name")).isEqualTo(":1");
+
+        assertThat(service.call("SET emptied 1 NX"))
+            .startsWith("-NOPERM")
+            .isEqualTo(service.call("SET hidden 1 NX"));
+      }
+    }
+  }
+
+  @Test
   void connectionWithoutACredentialDoesNotExcludeAnIdentity(@TempDir Path directory)
       throws IOException {
-    ClusterConfig config = createSecuredConfig(directory);
+    ClusterConfig config = createSecuredConfig(node, directory);
     String token = Tokens.generateToken();
     ConnectionLimits limits =
         new ConnectionLimits(/* maxConnections= */ 1, /* sharedBytes= */ 1 << 20, TIMEOUT, TIMEOUT);
@@ -116,37 +132,32 @@ final class RedisIdentityTest {
 
         try (TestSocket service = new TestSocket(port)) {
           assertThat(service.call("AUTH " + token)).isEqualTo("+OK");
+          assertThat(anonymous.readToEnd()).isEmpty();
+          try (TestSocket excess = new TestSocket(port)) {
+            assertThat(excess.readToEnd()).startsWith("-REFUSED connection count exceeds");
+          }
+          assertThat(service.call("PING")).isEqualTo("+PONG");
         }
       }
     }
   }
 
-  private static void addServiceIdentity(
-      SecurityAdmin admin, String token, List<String> excludedFields) throws IOException {
-    admin.createMissingFiles(Duration.ofDays(1));
-    admin.addIdentity(
-        new Identity(
-            "service",
-            Set.of(Right.READ, Right.WRITE),
-            List.of(),
-            excludedFields,
-            /* readsLatest= */ false,
-            ConsistencyRules.INHERITED,
-            Tokens.computeHash(token),
-            null));
-  }
+  /** The first command is a read that is refused. */
+  @ParameterizedTest
+  @CsvSource({
+    "INCR b|, -REFUSED",
+    "GET b|IN, -REFUSED",
+    "GET b|, -TRYAGAIN",
+    "DEL a b|INCR b|, -TRYAGAIN"
+  })
+  void standalonePortInvitesNoResendOfAPipelineWithAWriteThatRuns(String rest, String expectedError)
+      throws IOException {
+    try (Listener listener = new Listener(ConnectionLimits.DEFAULT, null);
+        TestSocket socket = new TestSocket(bindRedisPort(listener, node.getClusterConfig()))) {
+      socket.send("RECORD.GET a ATLEAST 9\r\n" + rest.replace("|", "\r\n"));
 
-  private ClusterConfig createSecuredConfig(Path directory) {
-    ClusterConfig plain = node.getClusterConfig();
-    return new ClusterConfig(
-        plain.name(),
-        plain.partitionCount(),
-        plain.replicaCount(),
-        /* insecure= */ false,
-        Optional.of(directory),
-        Optional.empty(),
-        plain.settings(),
-        plain.sites());
+      assertThat(socket.readReply()).startsWith(expectedError);
+    }
   }
 
   /** Serves the secured protocol without TLS, and returns its port. */
@@ -156,16 +167,17 @@ final class RedisIdentityTest {
         new NodeContext(config, self, node.getSite(), node, loader.loadSecurity(config, self));
     RecordService records =
         new RecordService(context, new NodeMetrics(context).createRequestTimers("redis"));
-    int port;
-    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = reservation.getLocalPort();
-    }
-    listener.bind(
-        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+    return listener.bind(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         group,
         NioServerSocketChannel.class,
         new RedisProtocol(
-            context, 0, /* standalone= */ true, records, new ScanCoverage(context), () -> 0));
-    return port;
+            context,
+            0,
+            /* standalone= */ true,
+            records,
+            new ScanCoverage(context),
+            new LargeCommandLimit(),
+            () -> 0));
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,40 @@ final class RedisRetryTest {
     }
 
     assertThat(socket.call("HINCRBY a n 1")).isEqualTo(":1");
+  }
+
+  @Test
+  void refusesTheWriteBehindARefusedRead() throws IOException {
+    node.getSite().update("a", Map.of("x", "1"));
+    socket.send("RECORD.GET a ATLEAST 9\r\nDEL a\r\n");
+
+    assertThat(socket.readReplies(2)).allMatch(reply -> reply.matches("-(TRYAGAIN|REFUSED) .*"));
+    assertThat(node.getSite().get("a").isPresent()).isTrue();
+  }
+
+  /** After a stall of the machine the write gets {@code REFUSED}, and the read may run. */
+  @Test
+  void refusesTheReadBehindAWriteThatWillBeRetried() {
+    List<String> replies =
+        await()
+            .until(
+                () -> {
+                  refuseNextWrite();
+                  socket.send("HSET a x 1\r\nHGET a x\r\nHGET b x\r\n");
+                  return socket.readReplies(3);
+                },
+                candidate -> candidate.getFirst().startsWith("-TRYAGAIN"));
+
+    assertThat(replies.subList(1, 3)).containsExactly(replies.getFirst(), "$-1");
+  }
+
+  @Test
+  void invitesNoRetryOfAClientThatResendsWholePipelines() throws IOException {
+    assertThat(socket.call("CLIENT SETINFO LIB-NAME go-redis(,go1.25)")).isEqualTo("+OK");
+    refuseNextWrite();
+
+    assertThat(socket.call("HSET a x 1")).startsWith("-REFUSED");
+    assertThat(socket.call("RECORD.GET a ATLEAST 9")).startsWith("-REFUSED");
   }
 
   @Test

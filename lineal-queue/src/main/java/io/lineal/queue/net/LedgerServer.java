@@ -1,5 +1,6 @@
 package io.lineal.queue.net;
 
+import io.lineal.net.UnauthenticatedConnections;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.queue.ledger.LedgerMessage;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
@@ -35,6 +36,9 @@ public final class LedgerServer implements Closeable {
   /** Clients ping several times a second, so only a paused or vanished one is silent this long. */
   private static final int SILENCE_TIMEOUT_SECONDS = 10;
 
+  /** Beyond this, the oldest handshake is closed, so that they cannot take all file descriptors. */
+  public static final int MAX_HANDSHAKE_COUNT = 256;
+
   private static final int MAX_READ_BYTES = 512 << 10;
   private static final WriteBufferWaterMark READ_PAUSE_BYTES =
       new WriteBufferWaterMark(1 << 20, 2 << 20);
@@ -45,6 +49,7 @@ public final class LedgerServer implements Closeable {
   private final EventLoop loop = Channels.createLoop("ledger-io");
   private final ExecutorService readPool = createPool("ledger-read-");
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
+  private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
   private final LedgerStore store;
   private final Supplier<@Nullable Hello> identity;
   private final Supplier<Map<String, Long>> diskIds;
@@ -108,6 +113,11 @@ public final class LedgerServer implements Closeable {
       SslHandler handler = tls.createServerHandler();
       handler.engine().setNeedClientAuth(true);
       channel.pipeline().addLast(handler);
+      unauthenticated.add(channel);
+      handler.handshakeFuture().addListener(_ -> unauthenticated.remove(channel));
+      if (unauthenticated.getCount() > MAX_HANDSHAKE_COUNT) {
+        unauthenticated.closeOldest();
+      }
     }
     channel
         .pipeline()

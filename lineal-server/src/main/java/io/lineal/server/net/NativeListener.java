@@ -1,6 +1,7 @@
 package io.lineal.server.net;
 
 import io.lineal.config.Address;
+import io.lineal.net.UnauthenticatedConnections;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.security.NodeTls;
@@ -36,7 +37,7 @@ public final class NativeListener implements AutoCloseable {
   /**
    * Listens on {@code address}. Handshakes run on {@code shard}. A null {@code tls} means
    * plaintext. Clients are refused at four fifths of {@code maxConnectionCount}, so that they
-   * cannot keep other nodes out.
+   * cannot keep other nodes out. Connections that are still in their handshake keep nobody out.
    */
   public static NativeListener bind(
       Address address,
@@ -68,6 +69,7 @@ public final class NativeListener implements AutoCloseable {
 
   private static final class Initializer extends ChannelInitializer<Channel> {
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
     private final @Nullable NodeTls tls;
     private final Shard shard;
     private final int maxConnectionCount;
@@ -83,10 +85,12 @@ public final class NativeListener implements AutoCloseable {
     @Override
     protected void initChannel(Channel channel) {
       channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-      if (connectionCount.incrementAndGet() > maxConnectionCount) {
+      if (connectionCount.incrementAndGet() > maxConnectionCount
+          && unauthenticated.closeOldest() == null) {
         var _ = channel.close();
         return;
       }
+      unauthenticated.add(channel);
       Sockets.configureChannel(channel);
       if (tls != null) {
         channel.pipeline().addLast(tls.createServerHandler());
@@ -96,11 +100,14 @@ public final class NativeListener implements AutoCloseable {
 
     private FramedConnection admitConnection(HelloFrame hello, Channel channel) {
       int clientLimit = maxConnectionCount * 4 / 5;
-      if (hello.node() == HelloFrame.CLIENT && connectionCount.get() > clientLimit) {
+      int admittedCount = connectionCount.get() - unauthenticated.getCount();
+      if (hello.node() == HelloFrame.CLIENT && admittedCount >= clientLimit) {
         throw new MalformedFrameException(
             "the node is at its limit of " + clientLimit + " connections");
       }
-      return acceptor.createConnection(hello, channel);
+      FramedConnection connection = acceptor.createConnection(hello, channel);
+      unauthenticated.remove(channel);
+      return connection;
     }
   }
 }
