@@ -1,6 +1,6 @@
 # 277. go-redis applied the writes of a pipeline four times
 
-State: partly fixed
+State: fixed
 
 Found by a model tester of the clients.
 
@@ -11,12 +11,12 @@ Found by a model tester of the clients.
 **Fix.**
 
 - A connection that names go-redis in `CLIENT SETINFO LIB-NAME` gets `REFUSED` in place of every `TRYAGAIN`.
-- On the standalone port, the first command of any pipeline does so too if a write behind it may run, or if the pipeline has not arrived whole (`PipelineResend`).
+- go-redis does not name itself if it is old or has `DisableIdentity`. So on a connection without a library name, the first command of a pipeline gets `REFUSED` too if a write behind it may run, or if the pipeline has not arrived whole (`PipelineResend`).
+  On a cluster port, whose other clients repeat only the refused command, this needs a command name in lower case, as go-redis sends it.
 
-**What remains.** A go-redis that does not name itself, because it is old or has `DisableIdentity`, on a cluster port. There the same bytes come from ioredis and redis-py, which repeat only the refused command and would lose that retry;
-Redis Cluster's own `TRYAGAIN` has this effect on go-redis too. The second rule would work there, and was not applied for that cost.
-On the standalone port, such a client is also missed if its pipeline arrives in parts, and the first ends exactly at the end of a command and has no write.
+**What remains.** A go-redis without a name is missed if its pipeline arrives in parts, of which the first has no write and ends exactly with a command: the node has then seen the same bytes as for a complete pipeline of reads.
+So is one on a cluster port whose first command is a `Do` with a name in upper case.
 
-**Cost.** go-redis no longer repeats a refused command by itself.
+**Cost.** go-redis no longer repeats a refused command by itself. Nor does an ioredis that names no library, in the case above.
 
-**Test.** `RedisRetryTest.invitesNoRetryOfAClientThatResendsWholePipelines` and `RedisIdentityTest.standalonePortInvitesNoResendOfAPipelineWithAWriteThatRuns`.
+**Test.** `RedisRetryTest.invitesNoRetryOfAClientThatResendsWholePipelines`, `invitesNoResendOfALowerCasePipelineOfAnUnnamedClient` and `RedisIdentityTest.standalonePortInvitesNoResendOfAPipelineWithAWriteThatRuns`. On real processes, both counters now end at 1.

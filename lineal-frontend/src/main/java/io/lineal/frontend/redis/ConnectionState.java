@@ -27,6 +27,7 @@ final class ConnectionState {
   private Principal principal;
   private String name = "";
   private boolean resp3;
+  private boolean hasLibraryName;
   private boolean resendsPipelines;
   private boolean readOnly;
 
@@ -65,7 +66,12 @@ final class ConnectionState {
   }
 
   void setLibraryName(String upperCaseName) {
+    hasLibraryName = true;
     resendsPipelines = upperCaseName.startsWith("GO-REDIS");
+  }
+
+  boolean hasLibraryName() {
+    return hasLibraryName;
   }
 
   /**

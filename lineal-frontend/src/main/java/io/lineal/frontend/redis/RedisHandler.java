@@ -323,18 +323,21 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   protected ByteBuf encode(RedisRequest request, Result result) {
     Reply reply = result.reply();
     return RespWriter.encodeReply(
-        mayResendAppliedWrite(result) ? Reply.withoutTryAgain(reply) : reply, result.resp3());
+        mayResendAppliedWrite(request, result) ? Reply.withoutTryAgain(reply) : reply,
+        result.resp3());
   }
 
   /**
-   * Covers a go-redis client that does not name itself. A cluster port is exempt, because its other
-   * clients rely on {@code TRYAGAIN}, and repeat only the refused command.
+   * Covers a go-redis client that does not name itself. The other clients of a cluster port rely on
+   * {@code TRYAGAIN}, so only a command name in lower case, as go-redis sends it, counts there.
    */
-  private boolean mayResendAppliedWrite(Result result) {
+  private boolean mayResendAppliedWrite(RedisRequest request, Result result) {
     return result.beginsPipeline()
-        && slots.isStandalone()
         && result.reply() instanceof Reply.Refusal refusal
         && refusal.invitesRetry()
+        && !state.hasLibraryName()
+        && request instanceof RedisRequest.Command(List<byte[]> words)
+        && (slots.isStandalone() || Character.isLowerCase(words.getFirst()[0]))
         && (decoder.hasIncompleteCommand()
             || hasUnreadInput()
             || PipelineResend.mayRepeatWrite(iterateRequests(), commands));

@@ -164,6 +164,17 @@ final class RedisRetryTest {
   }
 
   @Test
+  void invitesNoResendOfALowerCasePipelineOfAnUnnamedClient() throws IOException {
+    String pipeline = "record.get a atleast 9\r\nincr b\r\n";
+    socket.send(pipeline);
+    assertThat(socket.readReplies(2).getFirst()).startsWith("-REFUSED");
+
+    assertThat(socket.call("CLIENT SETINFO LIB-NAME ioredis")).isEqualTo("+OK");
+    socket.send(pipeline);
+    assertThat(socket.readReplies(2).getFirst()).startsWith("-TRYAGAIN");
+  }
+
+  @Test
   void repeatedRefusalCoversItsOtherKeys() throws IOException {
     refuseNextWrite();
     socket.send("HSET {u}a x 1\r\nDEL {u}a {u}b\r\nHSET {u}b x 1\r\n");
