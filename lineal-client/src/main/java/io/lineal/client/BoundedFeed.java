@@ -46,6 +46,7 @@ public final class BoundedFeed {
   private final Map<Integer, OverdueEnd> overdueEndsByPartition = new HashMap<>();
   private final Map<Integer, Long> stopNanosByPartition = new HashMap<>();
   private final BitSet finishedPartitions = new BitSet();
+  private @Nullable ChangeBatch uncheckedBatch;
   private long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
 
   /**
@@ -84,6 +85,7 @@ public final class BoundedFeed {
    * too.
    */
   public @Nullable ChangeBatch nextBatch() throws InterruptedException {
+    checkOverdueBatch();
     if (finishedPartitions.cardinality() == ends.size()) {
       return null;
     }
@@ -93,13 +95,33 @@ public final class BoundedFeed {
     PartitionPosition position = PartitionPosition.parse(batch.page().position());
     positions[partition] = position;
     awaitedSitesByPartition.remove(partition);
+    boolean isOverdue = isOverdue();
     if (position.inSnapshot()) {
-      finishedPartitions.set(partition, isOverdue() && isSnapshotBlocked(batch, position));
-    } else if (hasReachedEnd(partition)
-        || (isOverdue() && (batch.page().current() || isAbandoned(partition, position)))) {
+      finishedPartitions.clear(partition);
+    } else if (hasReachedEnd(partition) || (isOverdue && batch.page().current())) {
       finishedPartitions.set(partition);
+      return batch;
     }
+    uncheckedBatch = isOverdue ? batch : null;
     return batch;
+  }
+
+  /**
+   * Decides whether the partition of the last batch has ended. That asks the site and can throw, so
+   * it must not run between the advance of the feed's position and the return of the batch.
+   */
+  private void checkOverdueBatch() throws InterruptedException {
+    ChangeBatch batch = uncheckedBatch;
+    if (batch == null) {
+      return;
+    }
+    PartitionPosition position = PartitionPosition.parse(batch.page().position());
+    if (position.inSnapshot()
+        ? isSnapshotBlocked(batch, position)
+        : isAbandoned(batch.partition(), position)) {
+      finishedPartitions.set(batch.partition());
+    }
+    uncheckedBatch = null;
   }
 
   /**

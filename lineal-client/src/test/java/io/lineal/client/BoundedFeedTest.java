@@ -2,10 +2,13 @@ package io.lineal.client;
 
 import static io.lineal.protocol.PullRequest.UNKNOWN_SEQUENCE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.Status;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -83,6 +86,29 @@ class BoundedFeedTest {
     }
 
     assertThat(feed.listMissingSites()).containsExactly(1);
+  }
+
+  /** The request for the site's position fails, as in a long outage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failureAfterTheDeadlineDropsNoBatch(boolean inSnapshot) throws InterruptedException {
+    byte[] nextPosition = encodePosition(inSnapshot, 1, 5);
+    ChangeFeed source =
+        new ChangeFeed(
+            request ->
+                switch (request.start()) {
+                  case END -> completedFuture(createEnd(5, 5));
+                  case CURRENT -> failedFuture(new RefusedException(Status.FORBIDDEN));
+                  case SNAPSHOT -> completedFuture(createPage(nextPosition, /* current= */ false));
+                },
+            new FeedPosition(List.of(encodePosition(inSnapshot, 0, 5))),
+            PullRequest.Start.SNAPSHOT,
+            /* forBackup= */ false);
+    BoundedFeed feed = BoundedFeed.open(source, Duration.ZERO);
+
+    assertThat(feed.nextBatch()).isNotNull();
+    assertThatThrownBy(feed::nextBatch).isInstanceOf(RefusedException.class);
+    assertThat(source.getPosition().getPartitions()).containsExactly(nextPosition);
   }
 
   private static void readToEnd(BoundedFeed feed) throws InterruptedException {

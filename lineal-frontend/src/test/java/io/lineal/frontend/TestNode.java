@@ -1,6 +1,8 @@
 package io.lineal.frontend;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.ReadOptions;
 import io.lineal.config.ClusterConfig;
@@ -44,12 +46,15 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
 public final class TestNode implements NodeView, AutoCloseable {
   public static final long EXPIRY_CLOCK_MILLIS = 1_000_000;
+
+  private static final AtomicBoolean HAS_LOADED_CLASSES = new AtomicBoolean();
 
   private final InMemorySite site = new InMemorySite();
   private final AtomicIntegerArray leaders = new AtomicIntegerArray(2);
@@ -71,6 +76,9 @@ public final class TestNode implements NodeView, AutoCloseable {
   }
 
   public TestNode(Settings settings, ConnectionLimits limits) {
+    if (!HAS_LOADED_CLASSES.getAndSet(true)) {
+      runFirstWrites();
+    }
     try (ServerSocket http = reservePort();
         ServerSocket resp = reservePort()) {
       List<SiteConfig> sites =
@@ -82,6 +90,19 @@ public final class TestNode implements NodeView, AutoCloseable {
       throw new UncheckedIOException(exception);
     }
     frontend = startFrontend(config, limits);
+  }
+
+  /** On a loaded machine, loading the classes can use up the timeout of the first write. */
+  private static void runFirstWrites() {
+    try (TestNode node = new TestNode();
+        TestSocket redis = new TestSocket(node.getConfig(0).respPort());
+        TestSocket http = new TestSocket(node.getConfig(0).httpPort())) {
+      await().atMost(1, MINUTES).until(() -> redis.call("HSET a x 1").startsWith(":"));
+      http.send("PUT /v1/records/a HTTP/1.0\r\nContent-Length: 9\r\n\r\n{\"a\":\"1\"}");
+      http.readToEnd();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private Frontend startFrontend(ClusterConfig cluster, ConnectionLimits limits) {

@@ -39,6 +39,8 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   private final @Nullable BooleanSupplier overflowAdmission;
   private final AtomicLong heldBytes = new AtomicLong();
   private long unclaimedBytes;
+  private boolean passesExcessInput;
+  private @Nullable String inputRefusalCause;
   private volatile long progressNanos = System.nanoTime();
   private volatile boolean discarding;
   private @Nullable Future<?> timer;
@@ -83,10 +85,31 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     arrivals.recordRequestBytes();
     if (chargeInput(input.readableBytes())) {
       context.fireChannelRead(input);
+      return;
+    }
+    if (passesExcessInput) {
+      inputRefusalCause = describeBudget();
+      context.fireChannelRead(input);
+      inputRefusalCause = null;
     } else {
       input.release();
+    }
+    if (unclaimedBytes > 0) {
       context.fireUserEventTriggered(new Overload(describeBudget()));
     }
+  }
+
+  /**
+   * Passes input beyond the budget to the decoder, which can skip its requests and call {@link
+   * #releaseInput}. The connection then stays open.
+   */
+  public void passExcessInput() {
+    passesExcessInput = true;
+  }
+
+  /** Returns null unless the input that is being decoded exceeds the budget. */
+  public @Nullable String findInputRefusalCause() {
+    return inputRefusalCause;
   }
 
   @Override

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
 
+  /** The refusal of a shorter reply would save little, and its request may have had an effect. */
+  private static final int MAX_UNREFUSED_REPLY_BYTES = 1024;
+
   private final class Exchange {
     final Q request;
     final Arrival arrival;
@@ -117,6 +120,19 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return request;
   }
 
+  /**
+   * Returns what to keep of a request beyond the port's budget: a last request, or else one that
+   * equals its neighbours, so that they share one entry.
+   */
+  protected Q refuseRequest(Q request, String cause) {
+    return createOverloadRequest(cause);
+  }
+
+  /** Returns a refusal in place of a reply beyond the port's budget, or null if it must be sent. */
+  protected @Nullable R refuseReply(Q request, R reply, String cause) {
+    return null;
+  }
+
   /** Notes that a read has timed out. Thread-safe. */
   protected final void recordReadTimeout() {
     lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
@@ -192,7 +208,12 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       return;
     }
     if (!guard.chargeInput(estimateObjectBytes(request))) {
-      request = createOverloadRequest(guard.describeBudget());
+      request = refuseRequest(request, guard.describeBudget());
+      guard.releaseInput();
+      if (!waiting.isEmpty() && request.equals(waiting.getLast().request)) {
+        waiting.getLast().repeatCount++;
+        return;
+      }
     }
     waiting.add(new Exchange(request, arrival, guard.claimInput()));
     if (isLast(request)) {
@@ -367,13 +388,20 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
     ByteBuf encoded = encode(exchange.request, reply);
     exchange.results.releaseAll();
+    boolean isExcess = !guard.charge(encoded.readableBytes()) && !context.channel().isWritable();
+    R refusal =
+        isExcess && encoded.readableBytes() > MAX_UNREFUSED_REPLY_BYTES
+            ? refuseReply(exchange.request, reply, guard.describeBudget())
+            : null;
+    if (refusal != null) {
+      guard.release(encoded.readableBytes());
+      encoded.release();
+      encoded = encode(exchange.request, refusal);
+      guard.charge(encoded.readableBytes());
+    }
     exchange.reply = encoded;
     exchange.chargedBytes += encoded.readableBytes();
-    if (guard.charge(encoded.readableBytes()) || context.channel().isWritable()) {
-      scheduleAdvance(context);
-    } else {
-      var _ = context.close();
-    }
+    scheduleAdvance(context);
   }
 
   /**

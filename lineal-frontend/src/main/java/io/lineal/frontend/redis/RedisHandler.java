@@ -107,7 +107,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected CompletableFuture<Result> execute(
       RedisRequest request, long sequence, Arrival arrival, ResultBudget results) {
-    if (request.equals(SHED_REQUEST)) {
+    if (request instanceof RedisRequest.Rejected rejected && rejected.isRefusal()) {
       writeGate.recordShedCommand(sequence);
     }
     CompletableFuture<Reply> reply;
@@ -309,6 +309,29 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     return request instanceof RedisRequest.Command command && command.words().size() > 1
         ? SHED_REQUEST
         : request;
+  }
+
+  /** A close would make the client resend its whole pipeline, applied writes included. */
+  @Override
+  protected RedisRequest refuseRequest(RedisRequest request, String cause) {
+    return switch (request) {
+      case RedisRequest.Rejected rejected when rejected.fatal() || rejected.isRefusal() -> rejected;
+      case RedisRequest.Command command when command.words().size() == 1 ->
+          createOverloadRequest(cause);
+      default -> RedisRequest.Rejected.createRefusal(cause);
+    };
+  }
+
+  /** Later writes may have run, so the refusal of a read invites no retry. */
+  @Override
+  protected @Nullable Result refuseReply(RedisRequest request, Result result, String cause) {
+    Command command =
+        request instanceof RedisRequest.Command(List<byte[]> words)
+            ? commands.findCommand(Invocation.toKeyword(words.getFirst()))
+            : null;
+    return command == null || command.write()
+        ? null
+        : new Result(Reply.error("REFUSED " + cause), result.resp3(), result.beginsPipeline());
   }
 
   @Override

@@ -74,7 +74,11 @@ public final class RedisProtocol implements Listener.Protocol {
             authenticator,
             guard::recordAuthentication);
     RespDecoder decoder =
-        new RespDecoder(guard::releaseInput, () -> guard.chargeInput(RedisHandler.WORD_BYTES));
+        new RespDecoder(
+            guard::releaseInput,
+            () -> guard.chargeInput(RedisHandler.WORD_BYTES),
+            guard::findInputRefusalCause);
+    guard.passExcessInput();
     pipeline.addLast(
         decoder,
         new RedisHandler(

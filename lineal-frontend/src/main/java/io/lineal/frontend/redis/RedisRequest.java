@@ -12,5 +12,14 @@ sealed interface RedisRequest {
    *
    * @param fatal true if the next frame cannot be located, which ends the connection
    */
-  record Rejected(String error, boolean fatal) implements RedisRequest {}
+  record Rejected(String error, boolean fatal) implements RedisRequest {
+    /** Stands for a command that was dropped for lack of memory. */
+    static Rejected createRefusal(String cause) {
+      return new Rejected("REFUSED " + cause, /* fatal= */ false);
+    }
+
+    boolean isRefusal() {
+      return error.startsWith("REFUSED ");
+    }
+  }
 }

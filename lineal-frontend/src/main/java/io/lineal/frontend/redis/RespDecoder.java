@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes commands, as arrays of bulk strings or inline. Memory follows the bytes received, never a
@@ -37,23 +39,29 @@ final class RespDecoder extends ByteToMessageDecoder {
 
   private final Runnable onInputSkipped;
   private final Runnable onExtraWord;
+  private final Supplier<@Nullable String> refusalCauses;
   private List<byte[]> words = new ArrayList<>();
   private int remainingWordCount;
   private int wordLength = INCOMPLETE;
   private long commandBytes;
   private int scannedBytes;
   private boolean oversized;
+  private boolean hasArguments;
+  private @Nullable String refusalCause;
   private boolean failed;
 
   RespDecoder() {
-    this(() -> {}, () -> {});
+    this(() -> {}, () -> {}, () -> null);
   }
 
   /**
    * {@code onInputSkipped} runs when the decoder holds nothing of the current command, and {@code
-   * onExtraWord} for each word that it holds beyond {@link #MAX_WORD_COUNT}.
+   * onExtraWord} for each word that it holds beyond {@link #MAX_WORD_COUNT}. While {@code
+   * refusalCauses} gives a cause, it skips and refuses commands with arguments.
    */
-  RespDecoder(Runnable onInputSkipped, Runnable onExtraWord) {
+  RespDecoder(
+      Runnable onInputSkipped, Runnable onExtraWord, Supplier<@Nullable String> refusalCauses) {
+    this.refusalCauses = refusalCauses;
     this.onExtraWord = onExtraWord;
     this.onInputSkipped = onInputSkipped;
   }
@@ -87,6 +95,8 @@ final class RespDecoder extends ByteToMessageDecoder {
   private void decodeArrayHeader(ByteBuf input) {
     remainingWordCount = Math.max(readHeader(input, '*'), 0);
     oversized = remainingWordCount > 1 + MAX_KEY_COUNT;
+    hasArguments = remainingWordCount > 1;
+    refusalCause = null;
     commandBytes = 0;
   }
 
@@ -112,7 +122,9 @@ final class RespDecoder extends ByteToMessageDecoder {
                     MAX_KEY_COUNT,
                     MAX_COMMAND_BYTES),
                 false)
-            : new RedisRequest.Command(words));
+            : refusalCause != null
+                ? RedisRequest.Rejected.createRefusal(refusalCause)
+                : new RedisRequest.Command(words));
     words = new ArrayList<>();
   }
 
@@ -125,7 +137,11 @@ final class RespDecoder extends ByteToMessageDecoder {
       commandBytes += wordLength;
       oversized |= commandBytes > MAX_COMMAND_BYTES;
     }
-    if (oversized) {
+    if (refusalCause == null && hasArguments) {
+      refusalCause = refusalCauses.get();
+    }
+    boolean skips = oversized || refusalCause != null;
+    if (skips) {
       int skippedBytes = Math.min(wordLength, input.readableBytes());
       input.skipBytes(skippedBytes);
       wordLength -= skippedBytes;
@@ -135,7 +151,7 @@ final class RespDecoder extends ByteToMessageDecoder {
     if (input.readableBytes() < wordLength + 2) {
       return false;
     }
-    if (!oversized) {
+    if (!skips) {
       words.add(ByteBufUtil.getBytes(input, input.readerIndex(), wordLength));
     }
     if (input.skipBytes(wordLength).readShort() != CRLF) {

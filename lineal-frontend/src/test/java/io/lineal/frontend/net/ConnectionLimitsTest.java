@@ -144,7 +144,8 @@ final class ConnectionLimitsTest {
         incomplete.send(command.substring(0, command.length() - 1));
         await().until(() -> getBufferedBytes(node) > 600_000);
         large.send(command);
-        assertThat(large.readToEnd()).startsWith("-REFUSED connection buffers exceed");
+        assertThat(large.readReply()).startsWith("-REFUSED connection buffers exceed");
+        assertThat(large.call("PING")).isEqualTo("+PONG");
         assertThat(small.call("PING")).isEqualTo("+PONG");
       }
       await().until(() -> getBufferedBytes(node) == 0);
@@ -184,6 +185,48 @@ final class ConnectionLimitsTest {
         TestSocket socket = connectToRedis(node)) {
       socket.send("PING\n".repeat(1000));
       assertThat(socket.readToEnd()).containsSubsequence("+PONG", "-REFUSED connection buffers");
+    }
+  }
+
+  /** After a close, a stock client would send the whole pipeline again. */
+  @Test
+  void answersEveryCommandOfAPipelineThatArrivesWhileTheBudgetIsUsed() throws IOException {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send(TestSocket.encodeCommand("ECHO", "x").repeat(3000));
+
+      assertThat(socket.readReplies(3000))
+          .allMatch(reply -> reply.equals("x") || reply.startsWith("-REFUSED"))
+          .anyMatch(reply -> reply.startsWith("-REFUSED connection buffers exceed"));
+      assertThat(socket.call("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  /**
+   * Each reply is a hundred times its record. The first makes the channel unwritable, because the
+   * client reads only after the second has been encoded.
+   */
+  @Test
+  void refusesAReadWhoseReplyExceedsTheBudgetAndKeepsItsConnection() throws Exception {
+    String read = "HMGET b" + " f".repeat(100) + "\r\n";
+    try (TestNode node = startNode(8, 3 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      node.getSite().update("b", Map.of("f", "x".repeat(20_000)));
+      node.getSite().update("a", Map.of("f", "x".repeat(20_000)));
+      CompletableFuture<Boolean> firstGate = node.getSite().holdReads();
+      CompletableFuture<Boolean> writeGate = node.getSite().holdNextWrite();
+      socket.send(read + "HSET a g 1\r\n" + read.replace(" b ", " a "));
+      await().until(() -> writeGate.getNumberOfDependents() > 0);
+      firstGate.complete(true);
+      assertThat(socket.readLine()).isEqualTo("*100");
+      writeGate.complete(true);
+      await().until(() -> node.getSite().getReadCount() == 2);
+      node.pauseEventLoops(Duration.ZERO, () -> true);
+
+      socket.readReplies(100);
+      assertThat(socket.readReply()).isEqualTo(":1");
+      assertThat(socket.readReply()).startsWith("-REFUSED connection buffers exceed");
+      assertThat(socket.call("PING")).isEqualTo("+PONG");
     }
   }
 
