@@ -107,7 +107,7 @@ until the first failure: at most 1,000 or 1,500, or 250 if a script had failed. 
 | K9 | **The successor still orders a write while it logs the rejoin** | **none** | **no** |
 | K4 | **A site masters a record by a lost move during a second fence** | **none** | **no** |
 
-That is 31 of 33. The last two guards rest on reasoning alone. The first is behind K8's scan, which leaves no such record. The second needs
+That is 31 of 33. The last two guards rested on reasoning alone, until they got [scripts](bugs/100-gaps-in-test-coverage.md#the-13-planted-bugs). The first is behind K8's scan, which leaves no such record. The second needs
 imports by reference, two lost sites and a forgotten move to the finalizer that reappears.
 
 ## Cost

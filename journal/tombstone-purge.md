@@ -78,7 +78,7 @@ All seeds had purging forced on. In about a third, takeovers, losses and changes
 Two of those rebuilds are the first limit below. In the third no round had completed: its only serving site lacked the imports of a lost and of a removed site.
 
 Of 32 planted bugs, 21 were found: 13 by at most 200 seeds, and 8 by scripted tests. Three were found only after a check of each round's end had been added.
-The other 11 survived 120 to 200 seeds, so no quick test protects these rules:
+The other 11 survived 120 to 200 seeds, and only [later scripts](bugs/100-gaps-in-test-coverage.md#the-13-planted-bugs) catch them:
 
 | Rule | Planted bug |
 | --- | --- |

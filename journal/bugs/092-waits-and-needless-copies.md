@@ -24,6 +24,8 @@ Without the cut, site 2 replays the log (`backlogIsReplayedWithoutACopy`). The s
 
 **The feed.** A site can have a version by a copy whose predecessor only the destroyed origin had. A feed that went on would deliver versions out of order if that origin was only cut off, and no site can tell the two apart.
 The wait ends with the rebuild or the takeover, which declare those mutations lost.
+`DestroyedOriginFeedScenarioTest.feedDeliversTheWriteOfItsOwnSite` is expected to fail: for two minutes the feed does not deliver a write that its own site has acknowledged. After a rebuild it does.
 
 **The log.** While the only other site is off, the queue has the only replayable copy of each new write (S4). Trimming it would make the loss of two storage disks lose acknowledged writes, so the site refuses with `QUEUE_FULL` instead.
 For a long outage, remove the other site and add it again.
+`DrainedPeerScenarioTest.noWriteFailsWhileTheDrainedSiteIsOff` is expected to fail, since M6 promises that no write fails. The same writes succeed while the drained site runs.

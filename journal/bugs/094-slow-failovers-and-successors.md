@@ -2,15 +2,15 @@
 
 State: open
 
-The simulator and fault checks found these cases. One now has a test. No fix was attempted.
+The simulator and fault checks found these cases. Only the first is still open.
 
 | Case | State |
 | --- | --- |
 | A slow successor leads for 10 minutes ([health](../health.md)) | Open. `SlowSuccessorScenarioTest.successorWithEquallySlowDiskYieldsToTheRecoveredPredecessor` is expected to fail |
 | A resumed queue node is ready before it notices its lost quorum ([placement](../placement.md)) | Fixed as [bug 201](201-resumed-queue-node-is-ready.md) |
-| Writes after a takeover get `OVERLOADED` | No test, and not run again |
-| HTTP calls took 5 to 11 s (`prefix-inserts`, seed 21009) | Unexplained. No test, and not run again |
-| A failover can take 2.2 s | No test, and not run again |
+| Writes after a takeover get `OVERLOADED` | Not reproduced since [the leader admits bursts](../bursts-and-cold-sites.md). In `BurstScenarioTest.noWriteIsRefusedJustAfterATakeover`, 1,000 writes to uncached inherited records succeed during the successor's scan, with reads of 200 ms. With the earlier limit of 256 misses they get `OVERLOADED` |
+| HTTP calls took 5 to 11 s (`prefix-inserts`, seed 21009) | Unexplained, and not reproduced. That seed passed twice with its original options, with a cache of 4 MiB and with the default, on 32 cores at load averages of 70 to 125. The scenario [no longer waits](098-checks-loosened-after-failures.md) for such calls |
+| A failover can take 2.2 s | Within its goal of 3 s. It was [measured](../failure-runs.md) with the ZooKeeper leader frozen too. The simulator has no ZooKeeper, so `ElectionScenarioTest` silences the log for 0.5 to 2 s instead, and the write gap is at most 0.4 s longer than that. It does not test the election's own length |
 
 ## The slow successor
 

@@ -25,3 +25,4 @@ If its master's own log has the wrong delta, the record must come from a backup.
 **Cost.** None.
 
 **Tests.** `StoredPartitionTest.goesOnAfterAMutationThatContradictsItsRecord` and `masterKeepsARecordThatAnotherSiteContradicts`.
+For the limit, `WrongDeltaScenarioTest.keyIsRepairedFromAnotherSite` is expected to fail: a minute after a wrong delta, the key is unreadable at that site, although two others have the right record.

@@ -10,6 +10,7 @@ A part of [bug 95](095-overload-and-disk-limits.md). In the test, the finalizer 
 
 **Cost.** Such a takeover waits for checkpoints.
 
-**What stays.** If no survivor can import those writes, the log has their only replayable copy, and the merge must pass through it. A pause would never end, and a trim could lose them, so the limit is exceeded by the merged records. No test shows that: in the script of `FullLogTakeoverScenarioTest`, the merged records are too few to exceed the limit.
+**What stays.** If no survivor can import those writes, the log has their only replayable copy, and the merge must pass through it. A pause would never end, and a trim could lose them, so the limit is exceeded by the merged records.
+`mergeKeepsTheLimitAlthoughTheLogCannotBeTrimmed` is expected to fail: with the finalizer's stream stalled, its log of 4 MiB grows to 10.0 MB.
 
 **Test.** `MergeLogSizeScenarioTest`.

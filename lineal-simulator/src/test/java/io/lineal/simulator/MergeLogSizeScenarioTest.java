@@ -10,6 +10,7 @@ import io.lineal.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** K4: the finalizer, site 1, merges more records from site 2 than its log holds. */
 class MergeLogSizeScenarioTest extends ScriptedScenario {
@@ -35,6 +36,28 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
   @Test
   void mergeWaitsUntilTheLogIsTrimmed() {
     liveness.checkSitesServing();
+
+    assertThat(measureLogDuringTakeover()).isBetween(MAX_LOG_BYTES / 2L, (long) MAX_LOG_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 196: a merge exceeds the limit while no survivor has the finalizer's writes",
+      withExceptions = AssertionError.class)
+  void mergeKeepsTheLimitAlthoughTheLogCannotBeTrimmed() {
+    liveness.checkSitesServing();
+    awaitVersion(update(1, KEY, "name"));
+    liveness.checkConvergence();
+    cluster.network.stallStreams(1, 0, 600 * SECOND);
+    cluster.network.stallStreams(1, 2, 600 * SECOND);
+    awaitVersion(update(1, KEY, "email"));
+    environment.loop.runFor(200 * SECOND); // The checkpoint of site 1 now covers that write.
+
+    assertThat(measureLogDuringTakeover()).isLessThanOrEqualTo(MAX_LOG_BYTES);
+  }
+
+  /** Returns the largest size of the finalizer's log in bytes. */
+  private long measureLogDuringTakeover() {
     cluster.network.stallStreams(0, 1, 600 * SECOND);
     cluster.network.stallStreams(2, 1, 600 * SECOND);
     byte[] fields = encodeLargeField(RECORD_BYTES);
@@ -52,6 +75,6 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
     }
 
     assertThat(cluster.timelines.takeoverChecker.isTakenOver(0)).isTrue();
-    assertThat(maxLogBytes).isBetween(MAX_LOG_BYTES / 2L, (long) MAX_LOG_BYTES);
+    return maxLogBytes;
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /** Delays, drops and reorders messages between nodes, and never duplicates one. */
@@ -27,6 +28,7 @@ final class SimulatedNetwork {
   private final Map<Integer, SharedLink> linksByTargetSite = new HashMap<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private long forwardIntervalNanos;
+  private BiFunction<Node, byte[], byte[]> alteration = (_, message) -> message;
 
   /** {@code nodes} is indexed by node ID, and may be filled after this call. */
   SimulatedNetwork(Environment environment, Configuration configuration, List<Node> nodes) {
@@ -113,6 +115,11 @@ final class SimulatedNetwork {
     forwardIntervalNanos = SECOND / requestsPerSecond;
   }
 
+  /** Replaces each message on its arrival. {@code function} gets the target and the message. */
+  void alterMessages(BiFunction<Node, byte[], byte[]> function) {
+    alteration = function;
+  }
+
   void addLatency(int sourceSite, int targetSite, long nanos) {
     siteLatencies[sourceSite][targetSite] += nanos;
   }
@@ -176,7 +183,7 @@ final class SimulatedNetwork {
         return;
       }
     }
-    target.receiveMessage(source, message);
+    target.receiveMessage(source, alteration.apply(target, message));
   }
 
   /** A cut either drops messages or, like a TCP connection that survives it, delivers them late. */

@@ -38,7 +38,8 @@ final class PrefixScenario {
     }
     context.workload.startPrefixInserts();
     scenario.moveSharedPrefix();
-    scenario.waitForCallsOfChange();
+    Thread.sleep(
+        Limits.DEFAULT_TIMEOUT); // The cut must not fail a call that the change has delayed.
     // The inserts of a site that is cut off show that they need no WAN round trip.
     context.wan.cutSite(context.drawSite(), () -> Thread.sleep(OUTAGE_DURATION));
     context.waitUntilReady();
@@ -57,18 +58,6 @@ final class PrefixScenario {
         sharedPrefix,
         Fault.ALL_SITES,
         () -> admin.removePrefix(sharedPrefix));
-  }
-
-  /**
-   * The cut must not fail a call that began during a change. Its timeout does not bound such a
-   * call, because that of an HTTP request starts only when the request arrives.
-   */
-  private void waitForCallsOfChange() throws IOException, InterruptedException {
-    long changeEndNanos = context.recorder.getElapsedNanos();
-    Thread.sleep(Limits.DEFAULT_TIMEOUT);
-    context.waitForEvent(
-        "the end of the calls that began during the change",
-        () -> !context.recorder.hasPendingCallFrom(changeEndNanos));
   }
 
   private void killLeadersDuringChange() throws IOException, InterruptedException {

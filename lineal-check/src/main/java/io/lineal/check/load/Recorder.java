@@ -22,7 +22,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Recorder {
   private final FaultLog log;
   private final AtomicLong lastId = new AtomicLong();
-  private final Map<Long, Long> startNanosByPendingId = new ConcurrentHashMap<>();
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final Queue<HashCall> hashCalls = new ConcurrentLinkedQueue<>();
   private final Queue<LostRange> lostRanges = new ConcurrentLinkedQueue<>();
@@ -34,12 +33,6 @@ public final class Recorder {
 
   public long getElapsedNanos() {
     return log.getElapsedNanos();
-  }
-
-  /** Returns true if a single call that had started by {@code elapsedNanos} has not ended. */
-  public boolean hasPendingCallFrom(long elapsedNanos) {
-    return startNanosByPendingId.values().stream()
-        .anyMatch(startNanos -> startNanos <= elapsedNanos);
   }
 
   public void addLostRange(LostRange range) {
@@ -82,13 +75,7 @@ public final class Recorder {
     long id = createId();
     Request recorded = applyToken(request, cookie.parseToken());
     long startNanos = getElapsedNanos();
-    startNanosByPendingId.put(id, startNanos);
-    Response response;
-    try {
-      response = endpoint.sendRequest(id, request, cookie);
-    } finally {
-      startNanosByPendingId.remove(id);
-    }
+    Response response = endpoint.sendRequest(id, request, cookie);
     return new Call(
         id,
         cookie.sessionId,
