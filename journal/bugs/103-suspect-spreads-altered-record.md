@@ -10,22 +10,35 @@ replaced the password at all three healthy replicas. `verify --repair` passed.
 **Cause.** Those mutations carry the leader's whole record, so that a site can apply them without the earlier ones. A receiver stores it without a comparison. Updates of a record with an expiry time
 do the same, and an increment logs a sum of the leader's value.
 
-**Fix.** Before it orders such a write, the leader asks a current standby for the record's hash (`RecordChecker`, C9). If that differs, it asks every replica for the record. One that agrees with the leader ends the dispute,
-and the write then repairs the standby. A majority of all replicas ([185](185-minority-replaces-healthy-record.md)) replaces the leader's record, and the write builds on theirs. If nothing decides within 1 s, the write is refused. An unconditional replacement or delete
-needs no decision. Without a standby, an explicit move and a multi-site write ask another site, since they need one anyway.
+**First fix: a check.** Before it orders such a write, the leader asks a current standby for the record's hash (`RecordChecker`, C9). If that differs, it asks every replica for the record. The content of a majority of all replicas
+([185](185-minority-replaces-healthy-record.md)) wins, and the write then repairs the others. Without a majority in 1 s, the write is refused unless one replica agrees with the leader. An unconditional replacement or delete
+needs no decision. Without a standby, an explicit move, a multi-site write and an expiry ask another site, since they need one anyway.
+
+That left two gaps. A write proceeded unchecked while no standby answered, because a refusal would make a standby's failure stop writes (N1, G16). And a standby that had copied from the suspect confirmed its record.
+
+**Second fix: the receivers repeat the write.** Such a mutation now also carries the names of the fields that it writes, or the amount of its increment, and whether it keeps the expiry time (`Derivation`, C10).
+A replica that has the previous version applies that to its own copy, and logs an error if the result differs. The altered content so stays at the suspect, as it does after a plain update, until `verify` repairs it.
+This needs no answer from anybody, so it also holds at a cut-off site without a standby. Only a write whose record a majority has confirmed is stored as it is. An increment is then logged whole, so it repairs an altered standby too.
+
+No replica can undo a delete. The delete of an expired record that no request needs therefore waits until another replica has confirmed the expiry time. Reads hide the record meanwhile.
 
 | Rejected | Why |
 | --- | --- |
 | A checksum in the record | An update of an uncached record could no longer skip its disk read, and every stored and wire format would change |
-| A hash of the previous record in the mutation | The receivers would notice only after the acknowledgement, and feeds and backups would still get the altered field |
+| Only a hash of the previous record in the mutation | A receiver would notice the difference, but could not tell the written fields from the altered one |
 | Always asking another site when no standby is current | An increment or a session's update would cross the WAN, which a cut-off site cannot do |
+| A derivation only in unchecked mutations | It saves disk reads, but trusts a standby that has copied from the suspect |
 
-**Limits.** A write proceeds unchecked if no replica can be asked, or none answers within 400 ms. Refusing it would make a standby's failure stop writes. Memory that changes after the check is not noticed. A copy from a suspect,
-for an empty standby or a site that is far behind, is not checked either: `verify` then finds two replicas that differ from the others.
+**Limits.**
 
-**Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap, and a disk read at the standby if the record is not cached there. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
-Plain updates, replacements and deletes pay nothing.
-Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites. There are two new peer messages.
+- A copy from a suspect, for an empty standby or a site that is far behind, is not checked: `verify` then finds two replicas that differ from the others.
+- The feed event of an unchecked write has the suspect's whole record, at every site, and so has the backup increment that follows it.
+- A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms. G16 needs that write to succeed.
 
-**Tests.** `AlteredRecordScenarioTest`: an update, a move with the standby down, an altered standby, and a dispute that no third replica decides.
-Its `updateDoesNotSpreadAnAlteredFieldWhileTheStandbyIsDown` is expected to fail. The copy from a suspect has no test.
+**Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
+Every replica now reads the record from its disk for such a write, if it is not cached; that includes the moves of a drain, and I did not measure it. Plain updates, replacements and deletes pay nothing.
+A write no longer heals an altered replica at another site. Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites, and a master that reaches no replica keeps expired records on its disk.
+There are two new peer messages, and a new optional part of a mutation.
+
+**Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides. `DerivationTest`.
+`ExpiryScenarioTest` expected a lone master to delete without a request. It now expects that of a cut-off site with a standby, and of a lone master at a `LATEST` read.

@@ -10,6 +10,6 @@ Found by a model tester (review of fixes). The fix of [103](103-suspect-spreads-
 
 **Fix.** The move is recorded after the check. It has no cost.
 
-**Not changed.** While `HotKeyLimiter` limits a key, a write that starts a check counts twice, so the limit is up to twice as strict for such writes.
+**The same mistake in `HotKeyLimiter`.** While it limited a key, a write that started a check counted twice. A call now remembers that it has been counted. That part has no test.
 
 **Test.** `RecordCheckScenarioTest.hotKeyFollowsItsWriter`.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -15,10 +16,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** C9: bad memory alters the record at its master site, and no checksum of a file notices. */
+/** C9, C10: bad memory alters the record at its master site, and no checksum of a file notices. */
 class AlteredRecordScenarioTest extends ScriptedScenario {
+  private static final byte[] COUNTER_NAME = "count".getBytes(ISO_8859_1);
+
   AlteredRecordScenarioTest() {
     super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
     liveness.checkConvergence();
@@ -62,18 +64,89 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 103: a write proceeds unchecked while no standby can be asked",
-      withExceptions = AssertionError.class)
   void updateDoesNotSpreadAnAlteredFieldWhileTheStandbyIsDown() {
     getStandby().crash();
     environment.loop.runFor(SECOND);
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    cluster.selectLeader(0).markSuspect();
 
-    var _ = update(0, KEY, "theme");
+    awaitVersion(update(0, KEY, "theme"));
     environment.loop.runFor(10 * SECOND);
 
-    assertThat(new String(getRemoteRecord(), ISO_8859_1)).doesNotContain("valve");
+    assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("theme").doesNotContain("valve");
+  }
+
+  @Test
+  void updatesAtACutOffSiteSpreadNoAlteredFieldToUncachedRecords() {
+    Node standby = getStandby();
+    standby.crash();
+    Runnable heal = cluster.network.isolateSite(0);
+    List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(Node::crash));
+    environment.loop.runFor(2 * SECOND);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    cluster.selectLeader(0).markSuspect();
+
+    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(update(0, KEY, "language"));
+    heal.run();
+    List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(Node::start));
+    environment.loop.runFor(20 * SECOND);
+
+    assertThat(new String(getRemoteRecord(), ISO_8859_1))
+        .contains("theme", "language")
+        .doesNotContain("valve");
+  }
+
+  @Test
+  void updateSpreadsNoAlteredFieldThatTheStandbyShares() {
+    for (Node node : cluster.getNodes(0)) {
+      alterRecord(node, AlteredRecordScenarioTest::alterField);
+      node.markSuspect();
+    }
+
+    awaitVersion(update(0, KEY, "theme"));
+    environment.loop.runFor(SECOND);
+
+    assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("theme").doesNotContain("valve");
+  }
+
+  @Test
+  void incrementSpreadsNoAlteredCounter() {
+    replaceRecord();
+    awaitVersion(increment(7000));
+    getStandby().crash();
+    environment.loop.runFor(SECOND);
+    alterRecord(cluster.selectLeader(0), record -> replaceText(record, "7000", "6000"));
+    cluster.selectLeader(0).markSuspect();
+
+    submitUnobservedIncrement();
+
+    assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("7001");
+  }
+
+  @Test
+  void incrementReplacesAnAlteredFieldOfTheStandby() {
+    replaceRecord();
+    liveness.checkConvergence();
+    alterRecord(getStandby(), AlteredRecordScenarioTest::alterField);
+
+    awaitVersion(increment(1));
+
+    assertFieldIntact();
+  }
+
+  @Test
+  void alteredExpiryTimeDeletesNoRecordWhileNoReplicaCanBeAsked() {
+    getStandby().crash();
+    Runnable heal = cluster.network.isolateSite(0);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterExpiryTime);
+
+    environment.loop.runFor(10 * SECOND);
+    heal.run();
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(RecordFormat.isPresent(getRemoteRecord(), 0)).isTrue();
+    assertThat(cluster.selectLeader(0).getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
   }
 
   @Test
@@ -146,6 +219,27 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     assertThat(replaceRecord()).isEqualTo(2);
   }
 
+  private Client.Call increment(long amount) {
+    byte[] field = Counters.encodeField(COUNTER_NAME, amount);
+    return write(0, KEY, Operation.INCREMENT, field, WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  /** No checker sees the reply, which a suspect computes from its altered record. */
+  private void submitUnobservedIncrement() {
+    Node leader = cluster.selectLeader(0);
+    Write write =
+        createWrite(
+            KEY,
+            Operation.INCREMENT,
+            Counters.encodeField(COUNTER_NAME, 1),
+            WriteRequest.AUTOMATIC_MASTER);
+    write.openAttemptCount++;
+    WriteRequest attempt =
+        write.request.withAttempt(0, leader.getProcess().getDeadlineClock().getNanos() + SECOND);
+    leader.run(replica -> replica.handleRequest(attempt, (_, _, _, _, _) -> {}));
+    environment.loop.runFor(2 * SECOND);
+  }
+
   private long replaceRecord() {
     return awaitVersion(
         write(0, KEY, Operation.REPLACE, encodeField("password"), WriteRequest.AUTOMATIC_MASTER));
@@ -159,7 +253,11 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   private static byte[] alterField(byte[] record) {
-    return new String(record, ISO_8859_1).replace("value", "valve").getBytes(ISO_8859_1);
+    return replaceText(record, "value", "valve");
+  }
+
+  private static byte[] replaceText(byte[] record, String target, String replacement) {
+    return new String(record, ISO_8859_1).replace(target, replacement).getBytes(ISO_8859_1);
   }
 
   private static byte[] alterExpiryTime(byte[] record) {

@@ -250,13 +250,28 @@ class ExpiryScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void loneMasterWithAClockThatIsAheadKeepsARecordForItsWholeTimeToLive() {
+  void cutOffSiteWithClocksThatAreAheadKeepsARecordForItsWholeTimeToLive() {
     cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
-    var _ = startAlone(YEAR_MILLIS);
+    Node master = startAlone(YEAR_MILLIS);
+    // C9: a delete that no request needs waits for a standby, which has the same wrong clock.
+    restartNodes(cluster.getNodes(0).stream().filter(node -> node != master).toList(), YEAR_MILLIS);
 
     runSeconds(TTL_SECONDS - 20);
     assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
     runSeconds(30);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void loneMasterWithAClockThatIsAheadKeepsARecordForItsWholeTimeToLive() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    Node master = startAlone(YEAR_MILLIS);
+
+    runSeconds(TTL_SECONDS - 20);
+    assertThat(readAt(master, ReadLevel.LATEST).status()).isNotEqualTo(Status.OK);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+    runSeconds(30);
+    assertThat(readAt(master, ReadLevel.LATEST).status()).isEqualTo(Status.OK);
     assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
   }
 

@@ -42,6 +42,7 @@ final class Node {
   private List<Integer> localPlacement;
   private Duration leaseDuration;
   private boolean stopping;
+  private boolean isSuspect;
   private boolean onLeadingSide;
   private long warmNanos;
   private long nanosPerChange;
@@ -254,6 +255,11 @@ final class Node {
     leaseDuration = duration;
   }
 
+  /** From now on, the records that this node stores may differ from the committed ones. */
+  void markSuspect() {
+    isSuspect = true;
+  }
+
   private void checkStoredRecord(Key key, byte[] record) {
     if (Sweep.isMarker(record)) {
       long version = RecordFormat.getVersion(disk.getIndexedHeader(key), 0);
@@ -267,7 +273,7 @@ final class Node {
           key,
           version,
           this);
-    } else if (!RecordFormat.isDamaged(record, 0)) {
+    } else if (!RecordFormat.isDamaged(record, 0) && !isSuspect) {
       cluster.timelines.checkRecord(key, record);
     }
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one encoded change. Log entries, streams and copies are all runs of these, so a
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
  * <pre>
  * offset  0  i32  length of the change
  *         4  u8   {@link Kind}
- *         5  u8   flags: 1 if every site must log it in full (T5); 2 if it has wide results
+ *         5  u8   flags: 1 if every site must log it in full (T5); 2 if it has wide results;
+ *                 4 if it has a {@link Derivation}
  *         6  u16  key length
  *         8  i64  sequence of the record's previous mutation (X3)
  *        16  i64  write ID
@@ -23,7 +25,8 @@ import java.util.function.Consumer;
  *        32  u16  origin of the record's previous mutation
  *        34  u16  {@linkplain RecentWrite#result result}
  *        36  i32  recent write count
- *        40  the key, the recent writes, then a {@link RecordFormat} record
+ *        40  the key, the recent writes, any derivation after its i32 length, then a
+ *            {@link RecordFormat} record
  * </pre>
  *
  * <p>A recent write is its ID, its version and master, a u16 result and the u16 remaining
@@ -49,6 +52,7 @@ public record Change(byte[] bytes, int offset) {
   private static final int HEADER_BYTES = 40;
   private static final int MULTI_SITE_FLAG = 1;
   private static final int WIDE_RESULTS_FLAG = 2;
+  private static final int DERIVATION_FLAG = 4;
   private static final Kind[] KINDS = Kind.values();
 
   /** The ordinals are stored in logs: add new kinds at the end. */
@@ -72,8 +76,27 @@ public record Change(byte[] bytes, int offset) {
       long writeId,
       long result,
       long commitTimeMillis,
-      boolean multiSite) {
+      boolean multiSite,
+      @Nullable Derivation derivation) {
     private static final Metadata NONE = new Metadata(0, 0, 0, 0, 0, false);
+
+    /** For a mutation whose record every replica stores as it is. */
+    public Metadata(
+        int afterOrigin,
+        long afterSequence,
+        long writeId,
+        long result,
+        long commitTimeMillis,
+        boolean multiSite) {
+      this(
+          afterOrigin,
+          afterSequence,
+          writeId,
+          result,
+          commitTimeMillis,
+          multiSite,
+          /* derivation= */ null);
+    }
   }
 
   public static Change createImage(
@@ -122,11 +145,17 @@ public record Change(byte[] bytes, int offset) {
     for (RecentWrite write : recentWrites) {
       wide |= isWide(write.result());
     }
+    Derivation derivation = metadata.derivation();
     int length =
-        computeRecentWriteOffset(keyBytes.length, wide, recentWrites.size()) + recordLength;
+        computeRecentWriteOffset(keyBytes.length, wide, recentWrites.size())
+            + (derivation == null ? 0 : Integer.BYTES + derivation.getLength())
+            + recordLength;
     ByteSink output = new ByteSink(length);
     output.putInt(length).putByte(encodeKind(kind));
-    output.putByte((metadata.multiSite() ? MULTI_SITE_FLAG : 0) | (wide ? WIDE_RESULTS_FLAG : 0));
+    output.putByte(
+        (metadata.multiSite() ? MULTI_SITE_FLAG : 0)
+            | (wide ? WIDE_RESULTS_FLAG : 0)
+            | (derivation == null ? 0 : DERIVATION_FLAG));
     output.putShort(keyBytes.length).putLong(metadata.afterSequence());
     output.putLong(metadata.writeId()).putLong(metadata.commitTimeMillis());
     output.putShort(metadata.afterOrigin()).putShort(wide ? 0 : (int) metadata.result());
@@ -142,6 +171,9 @@ public record Change(byte[] bytes, int offset) {
         output.putShort((int) write.result());
       }
       output.putShort(write.remainingMillis());
+    }
+    if (derivation != null) {
+      derivation.write(output.putInt(derivation.getLength()));
     }
     return output;
   }
@@ -242,8 +274,19 @@ public record Change(byte[] bytes, int offset) {
         Bytes.getUnsignedShort(bytes, getRecentWriteOffset(index + 1) - Short.BYTES));
   }
 
+  public boolean hasDerivation() {
+    return (bytes[offset + FLAGS] & DERIVATION_FLAG) != 0;
+  }
+
+  /** The change must {@linkplain #hasDerivation have one}. */
+  public Derivation getDerivation() {
+    return Derivation.read(
+        bytes, getRecentWriteOffset(getRecentWriteCount()) + Integer.BYTES, getRecordOffset());
+  }
+
   public int getRecordOffset() {
-    return getRecentWriteOffset(getRecentWriteCount());
+    int start = getRecentWriteOffset(getRecentWriteCount());
+    return hasDerivation() ? start + Integer.BYTES + Bytes.getInt(bytes, start) : start;
   }
 
   public int getRecordLength() {

@@ -174,7 +174,21 @@ public record MessageValidator(int ownSite, SlotRange slots) {
           change.getRecordOffset(),
           change.getRecordLength(),
           change.getKind() == Change.Kind.DELTA);
+      if (change.hasDerivation()) {
+        checkDerivation(change);
+      }
     }
+  }
+
+  private static void checkDerivation(Change change) {
+    if (!change.isMutation()
+        || change.isTombstone()
+        || change.getRecordLength() == RecordFormat.HEADER_BYTES) {
+      throw new IllegalArgumentException("a copy or a record without fields has a derivation");
+    }
+    checkRange(
+        "the offset of a record", change.getRecordOffset(), change.offset(), change.getEndOffset());
+    FieldsFormat.validate(change.getDerivation().fields(), /* allowRemovals= */ true);
   }
 
   /**

@@ -57,6 +57,7 @@ public final class RecordRepairer {
   private boolean hasDroppedDamage;
   private boolean scanning;
   private int heldBytes;
+  private @Nullable Key lastDifferentKey;
 
   private static final class Repair {
     private final List<Runnable> waiters = new ArrayList<>();
@@ -122,6 +123,23 @@ public final class RecordRepairer {
     store.put(key, record, 0, record.length);
     runtime.metrics().damagedRecords++;
     runtime.metrics().repairedRecords++;
+  }
+
+  /**
+   * C10: logs that the master has built {@code mutation} on another content than this replica's.
+   */
+  void reportDifference(Key key, Change mutation, String action) {
+    if (!key.equals(lastDifferentKey)) {
+      lastDifferentKey = key;
+      LOGGER.error(
+          "Partition {}: site {} built version {} of a record in slot {} on another content than"
+              + " this replica's, which {}. Run 'lineal verify'",
+          runtime.settings().partition(),
+          mutation.getOrigin(),
+          mutation.getVersion(),
+          key.getSlot(),
+          action);
+    }
   }
 
   public void handleReply(RepairReply reply) {

@@ -14,6 +14,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -189,9 +190,18 @@ public final class Records {
     if (deltaLength > 0 && repairer.isPlaceholder(handle) && repairer.mustDelayDelta(key, change)) {
       return RecordStore.NOT_CACHED;
     }
-    return handle == RecordStore.NOT_CACHED && store.peekUncached(key, deltaLength, uncachedHeader)
+    return handle == RecordStore.NOT_CACHED
+            && store.peekUncached(key, deltaLength, uncachedHeader)
+            && !isDerivedFrom(change, uncachedHeader)
         ? UNREAD
         : handle;
+  }
+
+  /** C10: returns true if {@code change} is to be repeated on the record with {@code header}. */
+  private static boolean isDerivedFrom(Change change, byte[] header) {
+    return change.hasDerivation()
+        && RecordFormat.getOrigin(header, 0) == change.getAfterOrigin()
+        && RecordFormat.getSequence(header, 0) == change.getAfterSequence();
   }
 
   /** Runs {@code callback} once {@link #findForChange} is worth repeating. */
@@ -207,7 +217,13 @@ public final class Records {
   void apply(Key key, long handle, Change change) {
     byte[] bytes = change.bytes();
     int recordOffset = change.getRecordOffset();
-    if (change.getKind() != Change.Kind.DELTA) {
+    if (handle >= 0
+        && change.hasDerivation()
+        && isDerivedFrom(change, peekHeader(handle))
+        && RecordFormat.isPresent(peekHeader(handle), 0)) {
+      byte[] record = deriveRecord(key, copyRecord(handle), change);
+      store.put(key, record, 0, record.length);
+    } else if (change.getKind() != Change.Kind.DELTA) {
       store.put(key, bytes, recordOffset, change.getRecordLength());
     } else if (handle == UNREAD) {
       store.putDelta(key, bytes, recordOffset, change.getRecordLength());
@@ -217,6 +233,34 @@ public final class Records {
       byte[] previous = readPrefix(handle, store.getLength(handle));
       byte[] record = FieldMerger.applyDelta(previous, bytes, recordOffset);
       store.put(key, record, 0, record.length);
+    }
+  }
+
+  /**
+   * C10: returns what {@code change} makes of this replica's {@code previous} version. If that is
+   * malformed, or the write cannot apply to it, it is the altered copy, and the master's result
+   * wins.
+   */
+  private byte[] deriveRecord(Key key, byte[] previous, Change change) {
+    byte[] logged =
+        change.getKind() == Change.Kind.DELTA
+            ? FieldMerger.applyDelta(previous, change.bytes(), change.getRecordOffset())
+            : Arrays.copyOfRange(change.bytes(), change.getRecordOffset(), change.getEndOffset());
+    try {
+      int expiryBytes = RecordFormat.hasExpiry(previous, 0) ? RecordFormat.EXPIRY_BYTES : 0;
+      FieldsFormat.validate(
+          previous,
+          HEADER_BYTES,
+          previous.length - HEADER_BYTES - expiryBytes,
+          /* allowRemovals= */ false);
+      byte[] derived = change.getDerivation().deriveRecord(previous, logged);
+      if (!Arrays.equals(derived, logged)) {
+        repairer.reportDifference(key, change, "keeps its own content");
+      }
+      return derived;
+    } catch (IllegalArgumentException e) {
+      repairer.reportDifference(key, change, "takes the master's content: " + e.getMessage());
+      return logged;
     }
   }
 

@@ -39,6 +39,15 @@ final class Call extends IntrusiveList.Node<Call> {
   /** C9: true once {@link RecordChecker} has admitted this write. */
   boolean isRecordChecked;
 
+  /** C9: true if a majority has confirmed the disputed record, so this write repairs the others. */
+  boolean repairsReplicas;
+
+  /** E1: true for a delete of an expired record that no request waits for. */
+  boolean isDeferrable;
+
+  /** True once the write has been counted towards the limit of a hot key. */
+  boolean hasUsedKeyRate;
+
   /** Only {@link PendingCalls} changes it. */
   CallState state = CallState.POLLING;
 

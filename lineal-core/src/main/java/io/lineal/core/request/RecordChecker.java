@@ -19,9 +19,11 @@ import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * C9: compares a record with another replica's before a mutation copies its content to all of them.
- * If the two differ, the record is <b>disputed</b> until a replica agrees with this one, or a
- * majority of all replicas agrees on another content.
+ * If the two differ, the record is <b>disputed</b> until a majority of all replicas agrees on one
+ * content, or the dispute times out.
  */
 final class RecordChecker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordChecker.class);
@@ -61,6 +63,9 @@ final class RecordChecker {
     /** The digests that differ from this replica's for the same mutation. */
     private final Map<Integer, RecordDigest> conflictsByNode = new HashMap<>();
 
+    /** The replicas that have this replica's content, during a dispute. */
+    private final Set<Integer> agreeingNodes = new HashSet<>();
+
     /** This replica's digest at the last request. Pending writes can be applied after that. */
     private RecordDigest requestedDigest = RecordDigest.ABSENT;
 
@@ -76,6 +81,24 @@ final class RecordChecker {
     private boolean isDisputed() {
       return !conflictsByNode.isEmpty();
     }
+
+    private Outcome getOutcomeAtTimeout() {
+      if (!isDisputed()) {
+        return Outcome.UNANSWERED;
+      }
+      return agreeingNodes.isEmpty() ? Outcome.CONTRADICTED : Outcome.MATCHED;
+    }
+  }
+
+  private enum Outcome {
+    /** No replica has answered. */
+    UNANSWERED,
+    /** Another replica has this one's content, but no majority is known to. */
+    MATCHED,
+    /** After a dispute, this replica has the content of a majority. */
+    DECIDED,
+    /** All replicas that have answered differ from this one, and are no majority. */
+    CONTRADICTED
   }
 
   RecordChecker(
@@ -114,7 +137,8 @@ final class RecordChecker {
       return true;
     }
     RecordDigest own = findDigest(key);
-    if (own == null || selectPeer(own, mayAskOtherSite) == null) {
+    boolean awaitsPeer = call.isDeferrable && hasOtherReplica();
+    if (own == null || (!awaitsPeer && selectPeer(own, mayAskOtherSite) == null)) {
       return true;
     }
     Check check = new Check(key, mayAskOtherSite, runtime.getNanos() + CHECK_TIMEOUT_NANOS);
@@ -122,6 +146,20 @@ final class RecordChecker {
     addWaiter(check, call);
     sendRequests(check, own);
     return false;
+  }
+
+  /**
+   * Returns false while the partition has other replicas, of which none can be asked. A delete that
+   * no request needs then waits, since no replica can undo it (C10).
+   */
+  boolean canCheckDeletes() {
+    return !hasOtherReplica()
+        || standbys.findHealthySuccessor() != null
+        || replication.getSites().stream().anyMatch(RemoteSite::isReachable);
+  }
+
+  private boolean hasOtherReplica() {
+    return runtime.getLocalNodes().size() > 1 || !replication.getSites().isEmpty();
   }
 
   /** Returns true if {@code call} has been queued behind the writes that await its key's check. */
@@ -148,7 +186,7 @@ final class RecordChecker {
   void tick() {
     for (Check check : List.copyOf(checks.values())) {
       if (runtime.hasReached(check.timeoutNanos)) {
-        finishCheck(check, /* admitsWrites= */ !check.isDisputed());
+        finishCheck(check, check.getOutcomeAtTimeout());
       } else if (runtime.hasReached(check.retryNanos)) {
         check.retryNanos = runtime.getNanos() + RETRY_NANOS;
         loadDigest(check.key, own -> sendRequests(check, own));
@@ -175,7 +213,7 @@ final class RecordChecker {
                   check.conflictsByNode.values().stream().filter(other::matches).count())
               && overlay.findRecord(key) == null) {
             repairer.replaceAlteredRecord(key, reply.record());
-            finishCheck(check, /* admitsWrites= */ true);
+            finishCheck(check, Outcome.DECIDED);
           }
         });
   }
@@ -186,7 +224,12 @@ final class RecordChecker {
       return;
     }
     if (own.matches(other) || check.requestedDigest.matches(other)) {
-      finishCheck(check, /* admitsWrites= */ true);
+      if (!check.isDisputed()) {
+        finishCheck(check, Outcome.MATCHED);
+      } else if (check.agreeingNodes.add(node)
+          && repairer.isMajority(check.agreeingNodes.size() + 1L)) {
+        finishCheck(check, Outcome.DECIDED);
+      }
       return;
     }
     if (!own.isSameMutation(other)) {
@@ -242,14 +285,21 @@ final class RecordChecker {
         .orElse(null);
   }
 
-  private void finishCheck(Check check, boolean admitsWrites) {
+  private void finishCheck(Check check, Outcome outcome) {
     if (!checks.remove(check.key, check)) {
       return;
     }
     for (Call call : check.waiters) {
       calls.endSuspension(call);
-      if (admitsWrites || RecordExpirer.discardsRecord(call)) {
+      boolean isAdmitted =
+          switch (outcome) {
+            case MATCHED, DECIDED -> true;
+            case UNANSWERED -> !call.isDeferrable;
+            case CONTRADICTED -> RecordExpirer.discardsRecord(call);
+          };
+      if (isAdmitted) {
         call.isRecordChecked = true;
+        call.repairsReplicas = outcome == Outcome.DECIDED;
         calls.route(call);
       } else {
         calls.failUnreachable(call, SiteSet.EMPTY);

@@ -12,7 +12,9 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -29,6 +31,7 @@ final class RecordExpirer {
   private final PendingCalls calls;
   private final LongSupplier writeIds;
   private final Set<Key> pendingKeys = new HashSet<>();
+  private final Map<Key, Call> submittedDeletes = new HashMap<>();
 
   RecordExpirer(ReplicaView replica, Lease lease, PendingCalls calls, LongSupplier writeIds) {
     this.replica = replica;
@@ -49,14 +52,23 @@ final class RecordExpirer {
               limitMillis,
               site -> replica.state().resolveMaster(site) == runtime.getSite(),
               maxCount)
-          .forEach(key -> deleteIfExpired(key, millis -> millis <= limitMillis));
+          .forEach(
+              key ->
+                  deleteIfExpired(key, millis -> millis <= limitMillis, /* isDeferrable= */ true));
     }
   }
 
   /** E3: routes {@code call}, whose record has expired, again once the delete has committed. */
   void awaitDelete(Call call) {
     calls.watchKey(call);
-    deleteIfExpired(call.getKey(), discardsRecord(call) ? _ -> true : clock::mayDeleteOnRequest);
+    Call delete = submittedDeletes.get(call.getKey());
+    if (delete != null) {
+      delete.isDeferrable = false;
+    }
+    deleteIfExpired(
+        call.getKey(),
+        discardsRecord(call) ? _ -> true : clock::mayDeleteOnRequest,
+        /* isDeferrable= */ false);
   }
 
   /** E6: returns true if a {@code LATEST} read is to hide the expired record at {@code handle}. */
@@ -74,21 +86,21 @@ final class RecordExpirer {
         && write.expiry().condition() == ExpiryChange.Condition.ALWAYS;
   }
 
-  private void deleteIfExpired(Key key, LongPredicate mayDelete) {
+  private void deleteIfExpired(Key key, LongPredicate mayDelete, boolean isDeferrable) {
     if (pendingKeys.add(key)) {
-      checkRecord(key, mayDelete);
+      checkRecord(key, mayDelete, isDeferrable);
     }
   }
 
-  private void checkRecord(Key key, LongPredicate mayDelete) {
+  private void checkRecord(Key key, LongPredicate mayDelete, boolean isDeferrable) {
     long handle = replica.findRecord(key);
     if (handle == RecordReader.NOT_CACHED) {
-      replica.store().load(key, () -> checkRecord(key, mayDelete));
+      replica.store().load(key, () -> checkRecord(key, mayDelete, isDeferrable));
     } else if (lease.isActive()
         && replica.records().isExpired(handle)
         && mayDelete.test(RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0))
         && replica.state().isMaster(key, replica.records().peekHeader(handle))) {
-      submitDelete(key, replica.records().getVersion(handle));
+      submitDelete(key, replica.records().getVersion(handle), isDeferrable);
     } else {
       pendingKeys.remove(key);
     }
@@ -98,7 +110,7 @@ final class RecordExpirer {
    * Deletes the record only at {@code version}, since a write that extends its expiry time may be
    * ordered but not committed yet.
    */
-  private void submitDelete(Key key, long version) {
+  private void submitDelete(Key key, long version, boolean isDeferrable) {
     WriteRequest delete =
         new WriteRequest(
             0,
@@ -110,9 +122,16 @@ final class RecordExpirer {
             /* condition= */ version,
             /* siteCount= */ 1,
             runtime.getSite());
-    Call call = new Call(delete, (_, _, _, _, _) -> pendingKeys.remove(key), runtime.getSite());
+    Call call = new Call(delete, (_, _, _, _, _) -> finishDelete(key), runtime.getSite());
     call.deletesExpired = true;
+    call.isDeferrable = isDeferrable;
     call.isInternal = true;
+    submittedDeletes.put(key, call);
     calls.submit(call);
+  }
+
+  private void finishDelete(Key key) {
+    submittedDeletes.remove(key);
+    pendingKeys.remove(key);
   }
 }

@@ -202,7 +202,7 @@ public final class Router {
     checker.tick();
     sequencer.tick();
     forwarder.tick();
-    if (isConfirmed.getAsBoolean() && replica.state().isServing()) {
+    if (isConfirmed.getAsBoolean() && replica.state().isServing() && checker.canCheckDeletes()) {
       expirer.deleteExpiredRecords();
     }
     calls.routeDueCalls();

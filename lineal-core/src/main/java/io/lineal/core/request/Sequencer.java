@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Derivation;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SiteSet;
@@ -296,7 +297,8 @@ final class Sequencer {
 
   private void admitWrite(
       Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
-    if (!refuseWrite(call, write, /* usesKeyRate= */ true)) {
+    if (!refuseWrite(call, write, /* usesKeyRate= */ !call.hasUsedKeyRate)) {
+      call.hasUsedKeyRate = true;
       orderWrite(call, write, previous, effect, lacksValues);
     }
   }
@@ -367,7 +369,9 @@ final class Sequencer {
       nextMaster = runtime.getSite();
       carried = List.of();
     }
-    boolean isDelta = isDelta(write, previous, effect, nextMaster);
+    boolean isDelta =
+        isDelta(write, previous, effect, nextMaster)
+            && !(call.repairsReplicas && write.operation() == Operation.INCREMENT);
     boolean needsCheck = spreadsContent(call, write, previous, isDelta);
     // Other writes must commit without another site, so only a standby checks their record.
     boolean mayAskOtherSite =
@@ -393,7 +397,9 @@ final class Sequencer {
 
     calls.suspend(call, WaitCause.QUEUE_COMMIT);
     call.unresolvedAttempts++;
-    Change mutation = encodeMutation(write, previous, effect, carried, isDelta);
+    Derivation derivation =
+        needsCheck && !call.repairsReplicas ? createDerivation(write, previous, effect) : null;
+    Change mutation = encodeMutation(write, previous, effect, carried, isDelta, derivation);
     // O1: the overlay holds the whole record, and an entry can have two encodings.
     long heldBytes = record.length + 2L * mutation.getLength();
     overlay.add(
@@ -473,12 +479,30 @@ final class Sequencer {
         };
   }
 
+  /** C10: returns null if the resulting record has nothing of {@code previous}. */
+  private static @Nullable Derivation createDerivation(
+      WriteRequest write, byte[] previous, WriteEffect effect) {
+    if (!effect.isPresent()) {
+      return null;
+    }
+    boolean keepsExpiry =
+        RecordFormat.getExpiryMillis(effect.record(), 0)
+            == RecordFormat.getExpiryMillis(previous, 0);
+    return switch (write.operation()) {
+      case INCREMENT -> Derivation.ofIncrement(write.fields(), keepsExpiry);
+      case MOVE, UPDATE, UPDATE_OR_DELETE, SET_IF_ABSENT ->
+          Derivation.ofUpdate(effect.changes(), keepsExpiry);
+      case REPLACE, DELETE -> keepsExpiry ? Derivation.ofReplacement() : null;
+    };
+  }
+
   private Change encodeMutation(
       WriteRequest write,
       byte[] previous,
       WriteEffect effect,
       List<RecentWrite> carried,
-      boolean isDelta) {
+      boolean isDelta,
+      @Nullable Derivation derivation) {
     byte[] record = effect.record();
     Change.Metadata metadata =
         new Change.Metadata(
@@ -487,7 +511,8 @@ final class Sequencer {
             write.writeId(),
             effect.result(),
             runtime.scheduler().getWallMillis(),
-            /* multiSite= */ write.siteCount() > 1);
+            /* multiSite= */ write.siteCount() > 1,
+            derivation);
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)
         : Change.createImage(write.key(), record, metadata, carried);

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Derivation;
 import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -35,9 +38,31 @@ class MessageValidatorTest {
 
   @Test
   void mutationWithAnyChangedByteIsRefusedOrCanBeRead() {
-    for (int offset = 0; offset < MUTATION.length; offset++) {
+    checkChangedBytes(MUTATION);
+  }
+
+  @Test
+  void derivedMutationWithAnyChangedByteIsRefusedOrCanBeRead() {
+    byte[] field = Counters.encodeField(new byte[] {1}, 5);
+    byte[] header = RecordFormat.createHeader(2, 0);
+    RecordFormat.setState(header, 2, 0, /* present= */ true);
+    Derivation derivation = Derivation.ofIncrement(field, /* keepsExpiry= */ true);
+    byte[] mutation =
+        Change.createDelta(
+                Key.of("user"),
+                header,
+                field,
+                new Change.Metadata(0, 1, 1, 5, 0, false, derivation))
+            .bytes();
+
+    assertThat(decodeBatch(mutation)).isInstanceOf(Message.StreamBatch.class);
+    checkChangedBytes(mutation);
+  }
+
+  private static void checkChangedBytes(byte[] mutation) {
+    for (int offset = 0; offset < mutation.length; offset++) {
       for (int value = 0; value < 256; value++) {
-        byte[] changed = MUTATION.clone();
+        byte[] changed = mutation.clone();
         changed[offset] = (byte) value;
         try {
           decodeBatch(changed);
@@ -54,6 +79,9 @@ class MessageValidatorTest {
     assertThat(change.getOrigin()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
     assertThat(change.getAfterOrigin()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
     assertThat(change.getNextMasterSite()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
+    if (change.hasDerivation()) {
+      FieldsFormat.validate(change.getDerivation().fields(), /* allowRemovals= */ true);
+    }
     FieldCursor field =
         new FieldCursor(change.bytes(), change.getRecordOffset() + RecordFormat.HEADER_BYTES);
     while (field.next()) {
