@@ -21,15 +21,22 @@ that deadline 9.6 s late, so the write could overwrite a later one. A master now
 A first version compared the log's epoch with that of the statuses, which includes the incarnation, and so refused every request of a rebuilt site. `TakeoverScenarioTest` caught that.
 A repeated write is still recognized: a paused master's write IDs last longer, not shorter.
 
-**What remains.** A leader that nobody replaces during such a pause, because it is the only replica or its whole site is paused, can order or forward a write whose client has timed out.
-The only witnesses are other processes' clocks, and one delayed message looks the same as a pause. That was not attempted.
-`ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
+**A whole site that is paused.** Nobody replaces its leader. After the pause it read the master's new statuses, and then stated the deadline of a waiting write relative to them, so the write overwrote a later one.
+A round trip of statuses shows that the other leader's monotonic clock was at most x at a local time t. A later reading above x plus the time since t, with 2% for drift, can only follow a pause here; a delayed message gives a lower one.
+`PauseDetector` then advances the process's `DeadlineClock` by the excess, as a forward step of the wall clock would. The bound is on the other site's monotonic clock, which nothing advances, so sites cannot drive each other.
+The clock is raised to an offset, not by an amount, so the partitions and sites that witness one pause count it once. No message changed.
+
+**What remains.**
+
+- A master that is paused can order a waiting write before it has read any status. Its state is then the same as without a pause, so it would have to refuse or delay every write until a round trip to a process outside the pause.
+  A cut-off site must write without one (G16), and a cluster's only site has none. `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
+- A round trip bounds a clock no closer than its own length, so that much of a pause goes uncounted. Nothing is counted by a site whose leader has changed during the pause, since its new clock has no bound.
 
 **Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../../docs/performance.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.
 A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
 
-**Tests.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts` and `masterRefusesAWriteThatAReplacedLeaderForwards`.
+**Tests.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts`, `masterRefusesAWriteThatAReplacedLeaderForwards`, `siteForwardsNoWriteThatExpiredInASuspensionThatNoClockCounts` and `uncountedSuspensionAdvancesOnlyItsOwnSiteAndOnlyOnce`.
 
 **Scripted scenarios that passed by chance.** The barriers changed the order of the simulator's random numbers, and four scenarios failed. On the unchanged code they also failed with other seeds.
 

@@ -54,6 +54,16 @@ public final class DeadlineClock {
     return updateOffset(monotonicNanos.getAsLong());
   }
 
+  /**
+   * Counts a pause that neither clock has shown, by raising {@link #getOffsetNanos} to at least
+   * {@code minOffsetNanos}. Several witnesses of one pause so count it once.
+   */
+  public synchronized void raiseOffset(long minOffsetNanos) {
+    if (minOffsetNanos - getOffsetNanos() > 0) {
+      state = new State(state.wallOffsetNanos, minOffsetNanos, monotonicNanos.getAsLong());
+    }
+  }
+
   /** Converts a time of the monotonic clock. It reads no clock, so the result can be early. */
   public long fromMonotonicNanos(long nanos) {
     return nanos + state.offsetNanos;

@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.message.Message.Forward;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -108,7 +110,8 @@ class ClockScenarioTest extends ScriptedScenario {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 20: a deadline cannot pass while all clocks of a site stand still",
+      value =
+          "Bug 20: a master orders a write before any witness has shown that its clocks stood still",
       withExceptions = AssertionError.class)
   void writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts() {
     Node leader = cluster.selectLeader(0);
@@ -124,6 +127,51 @@ class ClockScenarioTest extends ScriptedScenario {
     environment.loop.runFor(SECOND);
 
     assertThat(cluster.timelines.getLatest(KEY).fields()).doesNotContainKey("second");
+  }
+
+  /**
+   * The master's statuses have waited in one socket, and the write in another that is read later.
+   */
+  @Test
+  void siteForwardsNoWriteThatExpiredInASuspensionThatNoClockCounts() {
+    environment.loop.runFor(SECOND);
+    Node leader = cluster.selectLeader(1);
+    Write write = createUpdate();
+    write.openAttemptCount++;
+    WriteRequest attempt =
+        write.request.withAttempt(0, leader.getProcess().getDeadlineClock().getNanos() + SECOND);
+    suspendSiteAndWrite(1);
+
+    leader.run(replica -> replica.handleRequest(attempt, (_, _, _, _, _) -> {}));
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getLatest(KEY).fields()).doesNotContainKey("second");
+  }
+
+  @Test
+  void uncountedSuspensionAdvancesOnlyItsOwnSiteAndOnlyOnce() {
+    environment.loop.runFor(SECOND);
+    List<DeadlineClock> clocks =
+        Stream.of(0, 1, 2)
+            .map(site -> cluster.selectLeader(site).getProcess().getDeadlineClock())
+            .toList();
+    List<Long> offsets = clocks.stream().map(DeadlineClock::getOffsetNanos).toList();
+
+    suspendSiteAndWrite(1);
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(clocks.get(0).getOffsetNanos()).isEqualTo(offsets.get(0));
+    assertThat(clocks.get(1).getOffsetNanos() - offsets.get(1)).isBetween(2 * SECOND, 4 * SECOND);
+    assertThat(clocks.get(2).getOffsetNanos()).isEqualTo(offsets.get(2));
+    awaitVersion(update(1, KEY, "third"));
+  }
+
+  /** Stops all clocks of {@code site} for about 3 s, at the end of which site 0 writes the key. */
+  private void suspendSiteAndWrite(int site) {
+    cluster.getNodes(site).forEach(node -> node.getProcess().suspend());
+    environment.loop.runFor(3 * SECOND);
+    awaitVersion(update(0, KEY, "later"));
+    cluster.getNodes(site).forEach(node -> node.getProcess().resumeWithStoppedWallClock());
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class RemoteSite implements SourceSite {
   private final ReplicaRuntime runtime;
   private final CongestionWindow window;
   private final RoundTripMeter roundTripMeter;
+  private final PauseDetector pauseDetector;
   private final BulkFlow streamFlow;
   private final BulkFlow copyFlow;
   private SiteStatus status;
@@ -40,6 +41,8 @@ public final class RemoteSite implements SourceSite {
     this.runtime = runtime;
     this.window = new CongestionWindow(runtime::getNanos, runtime.settings().partitionCount());
     this.roundTripMeter = new RoundTripMeter(runtime, window);
+    this.pauseDetector =
+        new PauseDetector(runtime.scheduler().getDeadlineClock(), runtime.getNanos());
     this.streamFlow = new BulkFlow(runtime::getNanos, window);
     this.copyFlow = new BulkFlow(runtime::getNanos, window);
     this.status =
@@ -166,6 +169,10 @@ public final class RemoteSite implements SourceSite {
 
   RoundTripMeter getRoundTripMeter() {
     return roundTripMeter;
+  }
+
+  PauseDetector getPauseDetector() {
+    return pauseDetector;
   }
 
   void tick() {

@@ -273,6 +273,8 @@ public final class Replication {
     long previousEpoch = site.getEpoch();
     if (site.update(node, status)) {
       site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
+      site.getPauseDetector()
+          .handleProbe(status.probe(), status.epoch(), getEpoch(), runtime.getNanos());
       streamsBySite.get(status.site()).updateStreams();
       if (isCheckpointAwaited(site)) {
         replica.requestCheckpoint();
