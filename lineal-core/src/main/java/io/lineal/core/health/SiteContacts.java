@@ -78,8 +78,9 @@ public final class SiteContacts {
 
   private void confirmExpiryClock() {
     List<Integer> localNodes = runtime.getLocalNodes();
+    int otherSiteCount = Integer.bitCount(selectSites(this::isActiveSite));
+    runtime.expiryClock().setHasOtherSites(otherSiteCount > 0);
     if (!runtime.expiryClock().isConfirmed() && localNodes.contains(runtime.settings().node())) {
-      int otherSiteCount = Integer.bitCount(selectSites(this::isActiveSite));
       runtime.expiryClock().confirmByMajority(otherSiteCount, localNodes.size() - 1);
     }
   }

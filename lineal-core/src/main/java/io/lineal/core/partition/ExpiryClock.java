@@ -47,6 +47,7 @@ public final class ExpiryClock {
   private long tickUptimeMillis;
   private boolean confirmed;
   private boolean reportedDifference;
+  private boolean hasOtherSites;
 
   public ExpiryClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -136,6 +137,10 @@ public final class ExpiryClock {
     deletionLimit.raiseTo(millis, getUptimeMillis());
   }
 
+  public void setHasOtherSites(boolean hasOtherSites) {
+    this.hasOtherSites = hasOtherSites;
+  }
+
   public boolean isConfirmed() {
     return confirmed;
   }
@@ -159,7 +164,7 @@ public final class ExpiryClock {
     }
     long uptimeMillis = getUptimeMillis();
     peers.addReading(isLocal, peer, reading, uptimeMillis);
-    peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis);
+    peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis, hasOtherSites);
     addStoredLimit(reading.deletionLimitMillis());
     peers.findConfirmedOffset().ifPresent(offset -> followPeer(uptimeMillis + offset));
   }

@@ -23,9 +23,18 @@ final class PeerClocks {
   /** The wall clocks that vote, minus the uptime, in ascending order. */
   private long[] offsets = {};
 
+  private boolean hasReadOtherSite;
+
   private record Sample(ClockReading reading, long uptimeMillis) {
     long getWallOffset() {
       return reading.wallMillis() - uptimeMillis;
+    }
+
+    /** The peer's confirmed clock passes on the votes of the sites that it has reached. */
+    long getInheritedOffset() {
+      return reading.confirmedMillis() == ClockReading.UNKNOWN
+          ? getWallOffset()
+          : reading.confirmedMillis() - uptimeMillis;
     }
   }
 
@@ -35,6 +44,7 @@ final class PeerClocks {
         .put(peer, new Sample(reading, uptimeMillis));
     // A replica that is cut off keeps the last readings of the other sites.
     if (!isLocal) {
+      hasReadOtherSite = true;
       samplesByOtherSite.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
     }
     samplesByLocalNode.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
@@ -47,8 +57,20 @@ final class PeerClocks {
     offsets = new long[0];
   }
 
-  /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */
-  void selectVotes(long ownOffset) {
+  /**
+   * Beside another site, a local peer votes only if it contradicts {@code ownOffset}. After a start
+   * during a cut, it votes with its confirmed clock, because the site's wall clocks may all be
+   * wrong.
+   */
+  void selectVotes(long ownOffset, boolean hasOtherSites) {
+    if (hasOtherSites && !hasReadOtherSite) {
+      offsets =
+          samplesByLocalNode.values().stream()
+              .mapToLong(Sample::getInheritedOffset)
+              .sorted()
+              .toArray();
+      return;
+    }
     offsets =
         LongStream.concat(
                 listWallOffsets(samplesByOtherSite),

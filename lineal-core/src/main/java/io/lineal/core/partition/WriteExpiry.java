@@ -14,7 +14,10 @@ public final class WriteExpiry {
   private static final long RETENTION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
 
-  /** The intervals are on wall clocks. A step of one, or a new leader's, adds at most this much. */
+  /**
+   * The intervals are on wall clocks. A step of one, or a new leader's, adds at most this much. A
+   * backward step subtracts as much, because a median can alternate between two clocks (E4).
+   */
   private static final long MAX_INTERVAL_MILLIS = 200;
 
   /** Tolerates ten such steps within one retention. */
@@ -58,7 +61,8 @@ public final class WriteExpiry {
 
   /** Notes that the entry with {@code createdMillis} is applied. */
   void advanceLogTime(long createdMillis) {
-    logMillis += Math.clamp(createdMillis - lastCreatedMillis, 0, MAX_INTERVAL_MILLIS);
+    logMillis +=
+        Math.clamp(createdMillis - lastCreatedMillis, -MAX_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     lastCreatedMillis = createdMillis;
     if (!logMarks.isEmpty() && logMillis - logMarks.getLast().logMillis() < MARK_INTERVAL_MILLIS) {
       return;

@@ -1,0 +1,86 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.partition.ExpiryClock;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** T1, W2, E4: wrong wall clocks end no write ID, feed retention or time to live early. */
+class WrongClockScenarioTest extends ScriptedScenario {
+  private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+
+  WrongClockScenarioTest() {
+    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+  }
+
+  @BeforeEach
+  void confirmClocks() {
+    liveness.checkConvergence();
+    environment.loop.runFor(5 * SECOND);
+    cluster.timelines.expiryChecker.setStepTolerance(2 * YEAR_MILLIS);
+  }
+
+  @Test
+  void writeIdOutlastsAClockErrorThatAlternatesAroundTheTolerance() {
+    Write write =
+        createWrite(KEY, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
+    long version = awaitVersion(client.write(0, write));
+    Node leader = cluster.selectLeader(0);
+
+    for (int index = 0; index < 200; index++) {
+      leader.setExpiryClockError(ExpiryClock.TOLERANCE_MILLIS + (index % 2 == 0 ? -200 : 200));
+      submitUpdate(0, OTHER_KEY, _ -> {});
+      environment.loop.runFor(20 * MILLISECOND);
+    }
+
+    assertThat(awaitVersion(client.write(0, write))).isEqualTo(version);
+  }
+
+  @Test
+  void feedsKeepTheirRetentionWhileAllClocksAreBehind() {
+    cluster.nodes.forEach(node -> node.setExpiryClockError(-YEAR_MILLIS));
+    environment.loop.runFor(900 * SECOND);
+
+    for (int index = 0; index < 20; index++) {
+      awaitVersion(update(0, KEY, "name"));
+    }
+    // A stop takes a checkpoint, which allows a trim.
+    for (Node node : cluster.nodes) {
+      node.stop(node::start);
+      environment.loop.runFor(5 * SECOND);
+    }
+    environment.loop.runFor(20 * SECOND);
+
+    assertThat(cluster.getLog(0).getRetainedEntries())
+        .filteredOn(entry -> LogEntry.parse(entry).readChanges().hasNext())
+        .hasSize(20);
+  }
+
+  @Test
+  void replicaThatRestartsAtACutOffSiteIgnoresTheWrongClocksThere() {
+    cluster.getNodes(0).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    var _ = cluster.network.isolateSite(0);
+    Node node = cluster.getNodes(0).getLast();
+
+    node.crash();
+    node.start();
+    environment.loop.runFor(100 * SECOND);
+
+    List<Long> errorsMillis = new ArrayList<>();
+    node.run(
+        replica ->
+            errorsMillis.add(replica.readClocks().confirmedMillis() - environment.getTrueMillis()));
+    waitUntil(() -> !errorsMillis.isEmpty());
+    assertThat(errorsMillis.getFirst())
+        .isBetween(-ExpiryClock.TOLERANCE_MILLIS, ExpiryClock.TOLERANCE_MILLIS);
+  }
+}
