@@ -86,7 +86,7 @@ Logs of 0.1.0 still have such moves, so all seven now keep their set-up and asse
 
 ## Limits
 
-- **A takeover's merge does not salvage.** In three of 2,500 forced seeds with takeovers, no site recovered; in the two that I read, both survivors were below a purge's end after old disks, and neither became complete.
+- **A takeover's merge did not salvage**, until [bug 90](bugs/090-recoveries-that-never-end.md). In three of 2,500 forced seeds with takeovers, no site recovered; in the two that I read, both survivors were below a purge's end after old disks, and neither became complete.
 - **No rebuild.** In one forced seed the last remaining site lost both disks after a removal. It serves its own records, but stays incomplete.
 - **An old disk that skipped its trimmed log** may have purged records, so it does not salvage. Emptying it helps. No test covers that.
 - The other forced failure has no salvage. Two sites were being added when the only older one was destroyed. One of them knew no other site, and the rebuild waited for it.

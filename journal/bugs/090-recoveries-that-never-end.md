@@ -7,11 +7,12 @@ Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). None
 | Case | State |
 | --- | --- |
 | The only older site is destroyed while two are added | Fixed: the rebuild is refused at once. `StalledRecoveryScenarioTest.rebuildIsRefusedIfTheOnlyOlderSiteIsLostWhileTwoAreAdded` |
-| By reference, a takeover's merge does not salvage | Open for logs of earlier releases. `StalledRecoveryScenarioTest.takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge` is expected to fail |
+| By reference, a takeover's merge does not salvage | Fixed. `StalledRecoveryScenarioTest.takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge` |
+| A lone site cannot drop two added sites that are lost | Fixed. `StalledRecoveryScenarioTest.loneSiteDropsTwoAddedSitesThatAreLost` and `loneSiteAddsTwoSitesThatAreOrderedAtOnce` |
 | By reference, a lone site, an old disk that skipped its trimmed log, or an incomplete leader stalls | Open for logs of earlier releases. No test, and not run again |
 | Forced seed 8201985 never ends | Not reproduced: a seed names the same run only at one commit |
 
-No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The two open rows therefore need a log that an earlier release wrote by reference, and that is still untrimmed when its site's storage disks are lost. I attempted no fix for that remainder.
+No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open row therefore needs a log that an earlier release wrote by reference, and that is still untrimmed when its site's storage disks are lost. I attempted no fix for that remainder.
 
 ## Two added sites
 
@@ -28,3 +29,15 @@ Such a site may have a record whose delete was purged, or one that names a remov
 
 Both survivors restart with empty disks after a purge, and the site that has their imports is lost. The takeover stays in `FENCED`, and the finalizer is not readable, since its cursor is below the purge's end.
 A rebuild salvages in that state, but a takeover does not. Without the delete, and so without a purge, the same script ends its takeover.
+
+**Fix.** If no survivor can supply sweeps, and every replica has followed its leader for 10 s, the finalizer merges without them, as a rebuild does (B11). It needs none: it has replayed its whole log, which has every tombstone in full (B10).
+The merge raises its cursor past the purge, so it can then sweep the other survivors. The simulator's checker took the purged delete for lost, because it lies in the lost range and is not reissued; it now requires that key to stay absent.
+
+## A lone site and two lost additions
+
+**Cause.** One site is no majority against two. The two may have begun to serve behind a cut, and may have taken the first one over, so allowing that takeover would be unsafe.
+
+**Fix.** A site admits a further one only while fewer are being added than have served. The older sites then win at least the tie (K1). `site add` repeats its order, so a second command waits for the first.
+A handshake before a new site serves would also do, but needs a new phase in the membership, and leaves the same state for one round trip.
+
+**Cost.** A cluster of one site adds its second and third one after the other.

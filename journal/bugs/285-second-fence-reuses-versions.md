@@ -1,6 +1,6 @@
 # 285. A lost write that reappears at a second fence gets too low a version
 
-State: open
+State: fixed
 
 Found in the simulator by a model tester (test coverage), who wrote the missing test of K4 for [bug 100](100-gaps-in-test-coverage.md). It was not run on real processes.
 It needs a log of an earlier release, with imports by reference, and two lost sites.
@@ -18,4 +18,9 @@ from which the lost successor has continued.
 
 **An attempt that failed.** Raising the move like a record that names its origin turns the first case into the second.
 
-**Tests.** `TakeoverScenarioTest.versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears` and `lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor` are expected to fail.
+**Fix.** A record whose last mutation an earlier takeover has lost is raised like one that names its origin, and by a further quarter step; after two such losses by another eighth, and so on. The fractions stay below a whole step, which the successor's first write adds (K7).
+A reappearing move may have reached its target, which may have written the record since. So the finalizer now merges from every survivor whenever it raises records, and the target stops writing when it appends the second fence, not when it commits it.
+
+**Cost.** A second fence can take one more merge for each survivor. The simulator's checker knows the new increase.
+
+**Tests.** `TakeoverScenarioTest.versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears` and `lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor`. The two changes for the move's target are from reading, and have no test.

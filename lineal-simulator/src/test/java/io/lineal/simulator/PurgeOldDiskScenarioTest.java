@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * G3, G5 to G7: site 1 returns to disks from before a round. Imports are by reference, so its
@@ -122,9 +121,6 @@ class PurgeOldDiskScenarioTest extends PurgeScenario {
 
   /** The key's insert is mutation 1 of site 0, and its marker has round 1 in the same field. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 286: a delta is applied to a marker whose round equals its predecessor's ID",
-      withExceptions = ArrayIndexOutOfBoundsException.class)
   void replayDoesNotTakeAMarkerForThePredecessorOfADelta() {
     assertDeltasAreReplayedOverTheMarker();
   }

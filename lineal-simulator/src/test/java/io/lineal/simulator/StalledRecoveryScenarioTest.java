@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition.State;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
@@ -10,7 +11,6 @@ import io.lineal.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 is lost while no other site is complete. Imports are by reference. */
 class StalledRecoveryScenarioTest extends ScriptedScenario {
@@ -59,9 +59,47 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 90: the merge of a takeover does not salvage",
-      withExceptions = AssertionError.class)
+  void loneSiteDropsTwoAddedSitesThatAreLost() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    SiteSet addedSites =
+        SiteSet.of(List.of(cluster.siteChanger.addSite(1), cluster.siteChanger.addSite(1)));
+    // Site 0 hears them, but they can never catch up.
+    var _ =
+        cluster.network.cutLinks(
+            (_, to) -> addedSites.contains(to.site), /* buffersMessages= */ false);
+    environment.loop.runFor(TIMEOUT);
+    assertThat(cluster.timelines.getMembership(0).getActiveSites(SiteSet.EMPTY).size())
+        .isGreaterThan(1);
+
+    addedSites.stream().forEach(site -> cluster.getNodes(site).forEach(Node::crash));
+    environment.loop.runFor(TIMEOUT);
+    cluster
+        .selectLeader(0)
+        .run(replica -> replica.handleCommand(new SiteCommand.Takeover(addedSites)));
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.timelines.getMembership(0).getActiveSites(SiteSet.EMPTY).toList())
+        .containsExactly(0);
+    awaitVersion(update(0, KEY, "theme"));
+  }
+
+  @Test
+  void loneSiteAddsTwoSitesThatAreOrderedAtOnce() {
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    List<Integer> addedSites =
+        List.of(cluster.siteChanger.addSite(1), cluster.siteChanger.addSite(1));
+
+    liveness.checkSitesServing();
+
+    addedSites.forEach(site -> awaitVersion(update(site, KEY, "name")));
+  }
+
+  @Test
   void takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge() {
     awaitVersion(write(1, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
     insertKeyThrough(1);
@@ -76,5 +114,11 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
     environment.loop.runFor(RECOVERY_TIMEOUT);
 
     assertThat(cluster.timelines.takeoverChecker.isTakenOver(0)).as("taken over").isTrue();
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+    for (int site : List.of(1, 2)) {
+      awaitVersion(update(site, KEY, "name"));
+      awaitVersion(update(site, OTHER_KEY, "theme"));
+    }
+    liveness.checkConvergence();
   }
 }

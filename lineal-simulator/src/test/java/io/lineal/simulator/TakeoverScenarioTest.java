@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** K1 to K9: site 0 of five is taken over, and site 1 succeeds it. Imports are by reference. */
 class TakeoverScenarioTest extends ScriptedScenario {
@@ -305,9 +304,6 @@ class TakeoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 285: a second fence does not raise a lost move that reappears",
-      withExceptions = AssertionError.class)
   void versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears() {
     takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 2);
     long lostVersion = awaitVersion(update(1, KEY, "lost again"));
@@ -321,10 +317,6 @@ class TakeoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Bug 285: a second fence raises a lost write to a version that the successor has used",
-      withExceptions = AssertionError.class)
   void lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor() {
     takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 0);
     long lostVersion = awaitVersion(update(1, KEY, "lost again"));

@@ -162,7 +162,8 @@ final class Timeline {
       Predicate<Commit.MutationId> survives, List<LostRange> ranges, SiteSet survivors) {
     Commit kept =
         commits.values().stream()
-            .filter(commit -> commit.ids.stream().anyMatch(survives))
+            // G8: a released tombstone is not reissued, and its key must stay absent.
+            .filter(commit -> commit.coveredByRelease || commit.ids.stream().anyMatch(survives))
             .max(Comparator.comparingLong(commit -> commit.version.number()))
             .orElse(Commit.NEVER_EXISTED);
     int lostCount = 0;

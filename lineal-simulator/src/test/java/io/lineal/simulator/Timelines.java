@@ -267,7 +267,8 @@ final class Timelines {
               copy,
               commit ->
                   commit.version.number() + computeReissueIncrease(site, copy, commit.version)
-                      == number);
+                          == number
+                      || isRaiseOfLostWrite(site, copy, commit));
       require(
           !base.released || takeoverChecker.isTakenOver(site),
           "released tombstone reissued",
@@ -290,6 +291,21 @@ final class Timelines {
         && !takeoverChecker.isTakenOver(site)) {
       timeline.recordReissue(number);
     }
+  }
+
+  /** K4: a write that n takeovers have lost is raised by all but 1 / 2^(n + 1) of a step. */
+  private boolean isRaiseOfLostWrite(int site, Change copy, Commit base) {
+    Membership membership = getMembership(site);
+    long lossCount =
+        membership.lostRanges().stream()
+            .filter(range -> range.isTakeover() && range.contains(base.origin, base.sequence))
+            .count();
+    return lossCount > 0
+        && copy.getVersion() - base.version.number()
+            == membership.getSuccession().getVersionIncrease(base.origin)
+                - membership.getSuccession().getVersionIncrease(copy.getOrigin())
+                + Membership.VERSION_STEP
+                - Membership.VERSION_STEP / (2L << lossCount);
   }
 
   private long computeReissueIncrease(int site, Change copy, Version base) {

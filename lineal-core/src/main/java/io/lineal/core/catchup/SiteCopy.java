@@ -17,6 +17,7 @@ final class SiteCopy implements CopyReceiver.Copy {
   private final SequenceVector base;
   private final SequenceVector target;
   private final boolean skipsSweeps;
+  private final boolean raisesCursor;
   private final Runnable onFinished;
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
@@ -28,12 +29,14 @@ final class SiteCopy implements CopyReceiver.Copy {
       SequenceVector base,
       SequenceVector target,
       boolean skipsSweeps,
+      boolean raisesCursor,
       Runnable onFinished) {
     this.commitLog = commitLog;
     this.sites = sites;
     this.base = base;
     this.target = target;
     this.skipsSweeps = skipsSweeps;
+    this.raisesCursor = raisesCursor;
     this.onFinished = onFinished;
   }
 
@@ -85,11 +88,11 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void finish() {
-    // B11: only the end of the rebuild raises the cursor of a salvage, so that a later leader can
+    // B11: in a rebuild, only its end raises the cursor of a salvage, so that a later leader can
     // tell its records from those of an old disk.
     SequenceVector zero = new SequenceVector();
     commitLog.addCopyEnd(
-        skipsSweeps ? zero : base, skipsSweeps ? zero : target, computePredecessors());
+        raisesCursor ? base : zero, raisesCursor ? target : zero, computePredecessors());
     onFinished.run();
   }
 

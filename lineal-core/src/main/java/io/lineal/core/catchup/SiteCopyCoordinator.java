@@ -100,6 +100,14 @@ public final class SiteCopyCoordinator {
         && membership.getPending().purge().allowsCopy(base, target);
   }
 
+  /** K4, B11: returns true if {@link #startMerge} may copy from {@code base} to {@code target}. */
+  public boolean isMergeAllowed(
+      SequenceVector base, SequenceVector target, SiteSet fencedSites, boolean skipsSweeps) {
+    return skipsSweeps
+        ? avoidsLostWrites(base, target, fencedSites)
+        : isCopyAllowed(base, target, fencedSites);
+  }
+
   /** B11: returns true if {@link #startSalvage} may copy from {@code base} to {@code target}. */
   public boolean isSalvageAllowed(SequenceVector base, SequenceVector target) {
     return avoidsLostWrites(base, target, membership.getPending().getEndedSites());
@@ -121,9 +129,10 @@ public final class SiteCopyCoordinator {
   }
 
   private boolean isAllowed(SiteCopy current) {
-    return current.skipsSweeps()
+    return (current.skipsSweeps() && mergedSites.isEmpty())
         ? isSalvageAllowed(current.getBase(), current.getTarget())
-        : isCopyAllowed(current.getBase(), current.getTarget(), mergedSites);
+        : isMergeAllowed(
+            current.getBase(), current.getTarget(), mergedSites, current.skipsSweeps());
   }
 
   public void tick() {
@@ -168,6 +177,7 @@ public final class SiteCopyCoordinator {
             progress.base(),
             progress.target(),
             /* skipsSweeps= */ false,
+            /* raisesCursor= */ true,
             this::endCopy);
     if (resumed.getSources().isEmpty()) {
       return false;
@@ -223,6 +233,7 @@ public final class SiteCopyCoordinator {
             base,
             target,
             skipsSweeps,
+            /* raisesCursor= */ !skipsSweeps || !mergedSites.isEmpty(),
             () -> {
               endCopy();
               onFinished.run();
@@ -234,12 +245,14 @@ public final class SiteCopyCoordinator {
   /**
    * K4: copies what this site lacks from {@code source}, with the writes of {@code fencedSites}.
    */
-  public void startMerge(SourceSite source, SiteSet fencedSites, Runnable onFinished) {
+  public void startMerge(
+      SourceSite source, SiteSet fencedSites, boolean skipsSweeps, Runnable onFinished) {
     mergedSites = fencedSites;
     startCopy(
         List.of(source),
         replica.state().getProgress().cursor(),
         source.getStatus().cursor(),
+        skipsSweeps,
         onFinished);
   }
 

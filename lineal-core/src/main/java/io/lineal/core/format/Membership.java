@@ -1,6 +1,7 @@
 package io.lineal.core.format;
 
 import io.lineal.protocol.Generations;
+import io.lineal.protocol.RecordFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -198,6 +199,18 @@ public record Membership(
   /** Returns true if {@code cursor} covers every surviving write of the lost incarnations. */
   public boolean hasPassedLostRanges(SequenceVector cursor) {
     return lostRanges.stream().allMatch(range -> cursor.covers(range.site(), range.endSequence()));
+  }
+
+  /**
+   * Returns true if the record's last mutation was lost in an earlier takeover of a site that is
+   * fenced again. The merge after that fence can bring such a move before the version that replaced
+   * it, and it must not make its target the master (K4).
+   */
+  public boolean isLostByEarlierTakeover(byte[] header) {
+    int origin = RecordFormat.getOrigin(header, 0);
+    return getMember(origin).phase() == Member.Phase.FENCED
+        && lostRanges.stream()
+            .anyMatch(range -> range.contains(origin, RecordFormat.getSequence(header, 0)));
   }
 
   /** W5: returns true if {@code cursor} ends at a mutation that a rebuild has given up. */

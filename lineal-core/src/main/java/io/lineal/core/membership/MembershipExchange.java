@@ -6,6 +6,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,9 @@ final class MembershipExchange {
   private final LogMerger logMerger;
   private final long recoveredSequence;
   private boolean hasAcceptedStatus;
+
+  /** The site whose status has shown a rollback that is not reported yet. */
+  private @Nullable Integer rollbackWitnessSite;
 
   MembershipExchange(
       ReplicaView replica,
@@ -112,10 +117,7 @@ final class MembershipExchange {
         Math.max(lastSequence, recoveredSequence),
         status.membership().getMember(origin),
         status.cursor().get(origin))) {
-      LOGGER.error(
-          "Partition {} has lost log entries that site {} has seen; start the site on its current disks, or rebuild it",
-          runtime.settings().partition(),
-          status.site());
+      rollbackWitnessSite = status.site();
       membership.setOwnMember(own.withLogId(createOtherLogId(own)).withPhase(Phase.JOINING));
     }
     Member committed = membership.getCommitted().getMember(origin);
@@ -132,8 +134,19 @@ final class MembershipExchange {
       // The membership of a removed site lacks the sites that were added later.
       return status.membership().getMember(status.site()).isActive();
     }
-    return (expiryNanos != null && !runtime.hasReached(expiryNanos))
+    return (expiryNanos != null && !runtime.hasReached(expiryNanos) && hasRoomForNewSite())
         || status.membership().clusterId() != 0;
+  }
+
+  /**
+   * A3: returns false if the sites that are being added would outnumber those that have served. No
+   * takeover could drop them if they were then lost (K1).
+   */
+  private boolean hasRoomForNewSite() {
+    Membership pending = membership.getPending();
+    SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY);
+    return 2 * activeSites.filter(site -> pending.getMember(site).isNew()).size()
+        < activeSites.size();
   }
 
   /** Log IDs are odd, and this process may have drawn the current one. */
@@ -141,7 +154,21 @@ final class MembershipExchange {
     return own.logId() + 2 * (runtime.settings().startId() | 1);
   }
 
+  /** Only the commit of the new log ID tells a rollback from a leader that was replaced (F12). */
+  private void reportCommittedRollback() {
+    if (rollbackWitnessSite != null
+        && membership.getCommitted().getMember(runtime.getSite()).logId()
+            == membership.getOwnMember().logId()) {
+      LOGGER.error(
+          "Partition {} has lost log entries that site {} has seen; start the site on its current disks, or rebuild it",
+          runtime.settings().partition(),
+          rollbackWitnessSite);
+      rollbackWitnessSite = null;
+    }
+  }
+
   void tick() {
+    reportCommittedRollback();
     adoptRestorePhase();
     Member own = membership.getOwnMember();
     if (!own.isKnown()) {

@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * B11: decides when a rebuild stops waiting for a complete source, and which mutations of removed
- * or taken-over sites it then gives up.
+ * B11: decides when a rebuild or a takeover stops waiting for a complete source, and which
+ * mutations of removed or taken-over sites a rebuild then gives up.
  */
 final class SalvagePolicy {
   /** Lets a standby that has the missing imports become its site's leader first (B7). */
@@ -34,10 +34,15 @@ final class SalvagePolicy {
 
   /** Returns true if no replica has the missing imports. Runs in each tick that has no source. */
   boolean isSalvageDue() {
+    return hasDelayEnded() && !mayHavePurgedRecords();
+  }
+
+  /** Like {@link #isSalvageDue}, for a site that has replayed its whole log. */
+  boolean hasDelayEnded() {
     if (!listAwaitedSites().isEmpty()) {
       restartDelay();
     }
-    return replica.runtime().hasReached(absenceNanos + DELAY_NANOS) && !mayHavePurgedRecords();
+    return replica.runtime().hasReached(absenceNanos + DELAY_NANOS);
   }
 
   /** Returns the sites with a silent replica, which may have the missing imports. */

@@ -35,6 +35,7 @@ final class StreamFinalizer {
   private final Replication replication;
   private final FenceProposer proposer;
   private final SiteCopyCoordinator copier;
+  private final SalvagePolicy salvagePolicy;
   private final Membership initial;
   private final SiteSet fencedSites;
   private final List<RemoteSite> unmergedSites = new ArrayList<>();
@@ -76,6 +77,7 @@ final class StreamFinalizer {
     this.replication = replication;
     this.proposer = proposer;
     this.copier = replication.getSiteCopier();
+    this.salvagePolicy = new SalvagePolicy(replica, membership, replication.getSites());
     this.initial = membership.getPending();
     this.fencedSites = initial.getSuccession().getFencedSites();
   }
@@ -144,6 +146,7 @@ final class StreamFinalizer {
     fencedSites.stream()
         .forEach(site -> membership.update(pending -> pending.releaseForLostSite(site)));
     unmergedSites.addAll(sites);
+    salvagePolicy.restartDelay();
     phase = Phase.MERGING;
   }
 
@@ -169,13 +172,36 @@ final class StreamFinalizer {
             replication.getSites().stream().filter(site -> canSucceed(site.getSite())).toList();
       }
     }
-    sources.stream()
-        .filter(site -> site.isReachable() && isSealed(site))
-        .filter(site -> copier.isCopyAllowed(getCursor(), site.getStatus().cursor(), fencedSites))
-        .max(
-            Comparator.comparingLong(
-                site -> fencedSites.stream().mapToLong(site.getStatus().cursor()::get).sum()))
-        .ifPresent(site -> copier.startMerge(site, fencedSites, () -> finishCopy(site)));
+    if (!tryStartMerge(sources, /* skipsSweeps= */ false) && !sources.isEmpty() && isSalvageDue()) {
+      var _ = tryStartMerge(sources, /* skipsSweeps= */ true);
+    }
+  }
+
+  private boolean tryStartMerge(List<RemoteSite> sources, boolean skipsSweeps) {
+    Optional<RemoteSite> source =
+        sources.stream()
+            .filter(site -> site.isReachable() && isSealed(site))
+            .filter(
+                site ->
+                    copier.isMergeAllowed(
+                        getCursor(), site.getStatus().cursor(), fencedSites, skipsSweeps))
+            .max(
+                Comparator.comparingLong(
+                    site -> fencedSites.stream().mapToLong(site.getStatus().cursor()::get).sum()));
+    source.ifPresent(
+        site -> copier.startMerge(site, fencedSites, skipsSweeps, () -> finishCopy(site)));
+    return source.isPresent();
+  }
+
+  /**
+   * B11: returns true once no replica is left that could be a source of sweeps. This site needs
+   * none, because its log has every tombstone in full (B10).
+   */
+  private boolean isSalvageDue() {
+    if (!replication.createRecoveryStatus().standbysLive()) {
+      salvagePolicy.restartDelay();
+    }
+    return salvagePolicy.hasDelayEnded();
   }
 
   /**
@@ -185,7 +211,13 @@ final class StreamFinalizer {
    * them.
    */
   private boolean needsMerge(RemoteSite site) {
-    return !isCovered(required) || !isCovered(site.getStatus().recovery().copied());
+    return lacksImports() || !isCovered(site.getStatus().recovery().copied());
+  }
+
+  /** A range also spans an earlier one whose end no survivor has, although the cursor may. */
+  private boolean lacksImports() {
+    return fencedSites.stream()
+        .anyMatch(site -> required.get(site) > createLostRange(site).lastSequence());
   }
 
   private boolean isCovered(SequenceVector sequences) {
@@ -205,8 +237,7 @@ final class StreamFinalizer {
     ranges = fencedSites.stream().mapToObj(this::createLostRange).toList();
     if (ranges.stream().anyMatch(range -> held.get(range.site()) > range.lastSequence())) {
       ranges = ranges.stream().map(range -> range.withKind(LostRange.Kind.TAKEOVER)).toList();
-      boolean lacksImports =
-          ranges.stream().anyMatch(range -> required.get(range.site()) > range.lastSequence());
+      boolean lacksImports = lacksImports();
       if (lacksImports) {
         setPendingRanges(ranges);
       }

@@ -87,11 +87,17 @@ final class TakeoverReissue {
     int origin = RecordFormat.getOrigin(record, 0);
     long sequence = RecordFormat.getSequence(record, 0);
     int namedSite = RecordFormat.getMasterSite(record, 0);
+    LostRange range = findRange(origin, sequence);
+    long lossCount = countEarlierLosses(origin, sequence);
+    if (lacksImports && range != null && lossCount > 0) {
+      // An earlier takeover has raised the version before this one, and its lost successor has
+      // continued from there. Each loss therefore adds half of what is left of a step.
+      return raiseRecord(record, origin, Membership.VERSION_STEP - (VERSION_INCREASE >> lossCount));
+    }
     if (lacksImports && fencedSites.contains(membership.getSuccession().resolveMaster(namedSite))) {
       boolean isRaised = origin == latestRange.site() && sequence == getRaisedSequence();
-      return isRaised ? null : raiseRecord(record, namedSite);
+      return isRaised ? null : raiseRecord(record, namedSite, VERSION_INCREASE);
     }
-    LostRange range = findRange(origin, sequence);
     if (range == null) {
       return null;
     }
@@ -100,12 +106,19 @@ final class TakeoverReissue {
     return reissued;
   }
 
-  private byte[] raiseRecord(byte[] record, int namedSite) {
+  /** Returns how many earlier takeovers have given the mutation up. */
+  private long countEarlierLosses(int origin, long sequence) {
+    return membership.lostRanges().stream()
+        .filter(range -> range.isTakeover() && range.contains(origin, sequence))
+        .count();
+  }
+
+  private byte[] raiseRecord(byte[] record, int namedSite, long increase) {
     int site = latestRange.site();
     long version =
         RecordFormat.getVersion(record, 0)
             + (getFencedFirstVersion(site) - getFencedFirstVersion(namedSite))
-            + VERSION_INCREASE;
+            + increase;
     byte[] raised = record.clone();
     RecordFormat.setLastMutation(raised, site, getRaisedSequence());
     RecordFormat.setState(raised, version, site, RecordFormat.isPresent(record, 0));

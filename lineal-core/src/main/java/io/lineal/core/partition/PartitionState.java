@@ -3,7 +3,6 @@ package io.lineal.core.partition;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.LostRange;
-import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
@@ -11,6 +10,7 @@ import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.format.Sweep;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -135,21 +135,10 @@ public final class PartitionState {
     return serving
         && masteredSites.contains(RecordFormat.getMasterSite(header, 0))
         && !getPurge().isReleased(header)
-        && (getMembership().lostRanges().isEmpty() || !isLostByEarlierTakeover(header))
+        && (getMembership().lostRanges().isEmpty()
+            || !getMembership().isLostByEarlierTakeover(header))
         && (RecordFormat.getVersion(header, 0) > 0
             || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
-  }
-
-  /**
-   * Returns true if the record's last mutation was lost in an earlier takeover of a site that is
-   * fenced again. The merge after that fence can bring such a move before the version that replaced
-   * it, and it must not make this site the master (K4).
-   */
-  private boolean isLostByEarlierTakeover(byte[] header) {
-    int origin = RecordFormat.getOrigin(header, 0);
-    return getMembership().getMember(origin).phase() == Member.Phase.FENCED
-        && getMembership().lostRanges().stream()
-            .anyMatch(range -> range.contains(origin, RecordFormat.getSequence(header, 0)));
   }
 
   /** K6: returns the site that masters a record whose header names {@code namedSite}. */
@@ -306,7 +295,8 @@ public final class PartitionState {
       return false;
     }
     byte[] header = records.peekHeader(handle);
-    if (RecordFormat.getOrigin(header, 0) != change.getAfterOrigin()
+    if (Sweep.isMarker(header)
+        || RecordFormat.getOrigin(header, 0) != change.getAfterOrigin()
         || RecordFormat.getSequence(header, 0) != change.getAfterSequence()) {
       return false;
     }
@@ -360,6 +350,7 @@ public final class PartitionState {
     byte[] header = records.peekHeader(handle);
     long sequence = RecordFormat.getSequence(header, 0);
     return !Records.isAbsent(handle)
+        && !Sweep.isMarker(header)
         && RecordFormat.getOrigin(header, 0) == mutation.getOrigin()
         && !LostRange.mayBeReissue(sequence)
         && sequence > mutation.getSequence();

@@ -324,7 +324,7 @@ final class Importer {
         && source.getMembership().hasSameLosses(pending)
         && !base.covers(source.getSite(), source.getLastSequence())
         && copier.isCopyAllowed(base, source.getStatus().cursor(), fencedSites)) {
-      copier.startMerge(source, fencedSites, () -> {});
+      copier.startMerge(source, fencedSites, /* skipsSweeps= */ false, () -> {});
     }
   }
 

@@ -243,11 +243,11 @@ final class Sequencer {
     }
     // K9: an inherited record returns to its site when the rebuild of that site is logged.
     Membership membership = replication.getMembership().getPending();
+    byte[] header = replica.records().peekHeader(handle);
     return !membership.lostRanges().isEmpty()
-        && membership
-                .getSuccession()
-                .resolveMaster(RecordFormat.getMasterSite(replica.records().peekHeader(handle), 0))
-            != runtime.getSite();
+        && (membership.getSuccession().resolveMaster(RecordFormat.getMasterSite(header, 0))
+                != runtime.getSite()
+            || membership.isLostByEarlierTakeover(header));
   }
 
   private boolean isInsertRecordMoving(Key key) {
