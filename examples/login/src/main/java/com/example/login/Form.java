@@ -11,6 +11,7 @@ import java.util.Objects;
 /** The URL-encoded parameters of a request: the query of a GET, otherwise the body. */
 record Form(String encoding) {
   private static final int MAX_BODY_BYTES = 4096;
+  private static final String REPLACEMENT_CHARACTER = "\uFFFD";
 
   static Form readForm(HttpExchange exchange) throws IOException {
     if (exchange.getRequestMethod().equals("GET")) {
@@ -27,8 +28,17 @@ record Form(String encoding) {
     String prefix = name + "=";
     return Arrays.stream(encoding.split("&"))
         .filter(pair -> pair.startsWith(prefix) && !pair.equals(prefix))
-        .map(pair -> URLDecoder.decode(pair.substring(prefix.length()), UTF_8))
+        .map(pair -> decodeValue(name, pair.substring(prefix.length())))
         .findFirst()
         .orElseThrow(() -> new HttpException(400, "the parameter '" + name + "' is missing"));
+  }
+
+  /** The decoder replaces all invalid bytes alike, so different passwords would become equal. */
+  private static String decodeValue(String name, String encodedValue) {
+    String value = URLDecoder.decode(encodedValue, UTF_8);
+    if (value.contains(REPLACEMENT_CHARACTER)) {
+      throw new HttpException(400, "the parameter '" + name + "' is not UTF-8");
+    }
+    return value;
   }
 }
