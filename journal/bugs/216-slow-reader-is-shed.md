@@ -1,6 +1,6 @@
 # 216. A client that read its replies slowly was taken for stalled
 
-State: fixed
+State: partly fixed
 
 Found by a model tester of the clients. It came with the fix of [bug 36](036-large-redis-pipeline-deadlocks.md), and no release had it.
 
@@ -11,8 +11,9 @@ and a channel with large replies can stay unwritable although it makes progress.
 
 **Fix.** A client has stalled only if its unsent bytes have not fallen in those 2 s. A Redis connection's send buffer is 128 KiB, which Linux doubles, so that they fall in small steps.
 
-**What remains.** TCP shows a reader's progress only when its window opens, so one that reads under about 50 KB/s (by calculation) still looks stalled.
+**What remains.** TCP shows a reader's progress only when its window opens, so one that reads under about 50 KB/s (by calculation) still looks stalled. It is shed only once 40% of the port's buffers are in use, and the refusals are definite.
+Waiting longer would only lower that rate, and would leave a client that is blocked in its write to time out and resend.
 
 **Cost.** One connection carries at most about 256 KiB of replies in a round trip.
 
-**Test.** `ReadAheadTest`. No test in CI covers the send buffer.
+**Test.** `ReadAheadTest`. No test in CI covers the send buffer. `ConnectionLimitsTest.shedsNoRequestOfAClientThatReadsVerySlowly` is expected to fail.

@@ -15,11 +15,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.common.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +66,9 @@ final class RepairServer {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
 
+  /** A full port closes the oldest of these, so that they cannot exclude a node. */
+  private final Queue<Socket> unauthenticatedSockets = new ConcurrentLinkedQueue<>();
+
   RepairServer(
       QueueIdentityFile identity,
       DiskRegistry disks,
@@ -86,9 +92,15 @@ final class RepairServer {
   void serve(ServerSocket listener) throws IOException, InterruptedException {
     try {
       while (true) {
-        connectionPermits.acquire();
         Socket socket = listener.accept();
         openSockets.add(socket);
+        if (!connectionPermits.tryAcquire()) {
+          IOUtils.closeStream(unauthenticatedSockets.poll());
+          connectionPermits.acquire();
+        }
+        if (tls != null) {
+          unauthenticatedSockets.add(socket);
+        }
         Thread.ofPlatform().name("queue-repair").daemon().start(() -> serveConnection(socket));
       }
     } finally {
@@ -100,6 +112,10 @@ final class RepairServer {
     try (accepted;
         Socket socket = tls == null ? accepted : tls.wrapServerSocket(accepted)) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
+      if (socket instanceof SSLSocket secured) {
+        secured.startHandshake();
+        unauthenticatedSockets.remove(accepted);
+      }
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
@@ -118,6 +134,7 @@ final class RepairServer {
     } catch (IOException e) {
       LOG.debug("A request on the repair port failed", e);
     } finally {
+      unauthenticatedSockets.remove(accepted);
       openSockets.remove(accepted);
       connectionPermits.release();
     }

@@ -56,11 +56,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -117,6 +121,37 @@ final class SecuredPortsTest {
   void bookieRefusesAClientThatSkipsTls() throws IOException {
     try (Socket socket = connectPlain(queueNode.bookiePort())) {
       assertThat(isHelloAnswered(socket)).isFalse();
+    }
+  }
+
+  /** Each connection sends a TLS record of 16 KiB byte by byte, so that no read times out. */
+  @Test
+  void slowHandshakesDoNotExcludeANodeFromTheRepairPort() throws IOException {
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    try (ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          sender.scheduleWithFixedDelay(
+              () -> sockets.forEach(SecuredPortsTest::trySendByte), 0, 100, TimeUnit.MILLISECONDS);
+      while (sockets.size() < 140) {
+        Socket socket = connectPlain(queueNode.repairPort());
+        socket.getOutputStream().write(HexFormat.of().parseHex("1603034000"));
+        sockets.add(socket);
+      }
+      Credential credential = issueCredential(secured.readAuthority(), 3600);
+
+      await().atMost(SecuredCluster.TIMEOUT).until(() -> isServed(Port.REPAIR, credential));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private static void trySendByte(Socket socket) {
+    try {
+      socket.getOutputStream().write(0);
+    } catch (IOException _) {
+      // The node has closed the connection in favour of a newer one.
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ConnectionLimitsTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
@@ -265,6 +266,31 @@ final class ConnectionLimitsTest {
     }
   }
 
+  /** Each connection holds less than an eighth of the budget, behind a write. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 217: one client can fill the buffers with the reads of many connections",
+      withExceptions = AssertionError.class)
+  void largeReadsOfManyConnectionsLeaveRoomForThoseOfAnother() throws IOException {
+    List<TestSocket> held = new ArrayList<>();
+    try (TestNode node = startNode(16, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket other = connectToRedis(node)) {
+      node.getSite().update("b", Map.of("_string", "x".repeat(100_000)));
+      while (held.size() < 11) {
+        var _ = node.getSite().holdNextWrite();
+        held.add(connectToRedis(node));
+        held.getLast().send("HSET a x 1\r\nMGET b b b b\r\n");
+        await().until(() -> getBufferedBytes(node) > 360_000.0 * held.size());
+      }
+
+      assertThat(other.call("EXISTS b b b b")).isEqualTo(":4");
+    } finally {
+      for (TestSocket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
   /** The request has 400 KB, and its failures would have 1.8 MB. */
   @Test
   void chargesTheFailuresOfAMultiGetToTheBudget() throws IOException {
@@ -322,6 +348,36 @@ final class ConnectionLimitsTest {
           .anyMatch(reply -> reply.startsWith("-REFUSED"));
       assertThat(socket.call("PING")).isEqualTo("+PONG");
       await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  /**
+   * TCP shows no progress of a client that reads 10 KB/s, so its pipeline is shed within seconds.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 216: a client that reads very slowly is taken for stalled",
+      withExceptions = AssertionError.class)
+  void shedsNoRequestOfAClientThatReadsVerySlowly() throws Exception {
+    String value = "x".repeat(10_000);
+    int commandCount = 5000;
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        TestNode node = startNode(8, 4 << 20, Duration.ofHours(1), Duration.ofHours(1));
+        TestSocket socket = connectToRedis(node)) {
+      Future<?> sender =
+          executor.submit(
+              () -> {
+                socket.send(TestSocket.encodeCommand("ECHO", value).repeat(commandCount));
+                return true;
+              });
+      List<String> replies = new ArrayList<>();
+      while (!sender.isDone() && replies.size() < 60) {
+        replies.add(socket.readReply());
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      replies.addAll(socket.readReplies(commandCount - replies.size()));
+
+      assertThat(replies.stream().filter(reply -> !reply.equals(value)).count()).isZero();
     }
   }
 

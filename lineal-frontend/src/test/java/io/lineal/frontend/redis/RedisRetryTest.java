@@ -78,6 +78,26 @@ final class RedisRetryTest {
     assertThat(node.getSite().get("a").getString("x")).isEqualTo("new");
   }
 
+  /**
+   * node-redis closes its connections to a port that is no longer listed, and fails their commands.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 281: a handover fails the commands that node-redis has in flight",
+      withExceptions = AssertionError.class)
+  void listsAPortUntilItHasAnsweredItsCommands() throws IOException {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    socket.send("HSET a x 1\r\n");
+    await().until(() -> gate.getNumberOfDependents() > 0);
+    node.setLeader(0, 1);
+    node.setLeader(1, 1);
+
+    try (TestSocket discovery = new TestSocket(node.getConfig(0).respPort())) {
+      assertThat(discovery.call("CLUSTER SLOTS"))
+          .contains(" :" + node.getConfig(0).respPort() + " ");
+    }
+  }
+
   @Test
   void acceptsARetryThatNoWriteToItsKeyHasOvertaken() throws IOException {
     for (int index = 0; index < 3; index++) {

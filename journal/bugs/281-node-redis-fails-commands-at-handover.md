@@ -1,0 +1,16 @@
+# 281. A rolling restart fails commands of node-redis's cluster client
+
+State: open
+
+Found by a model tester of the clients. Nothing was lost or doubled.
+
+**How it shows.** During a rolling restart of two storage nodes, 22 of about 119,000 `INCR`s failed with "Disconnects client", and 3 in another run. Jedis, Lettuce 7, redis-py and ioredis had no error.
+
+**Cause.** When a port has handed over its last slot, `CLUSTER SLOTS` no longer lists it. At its next discovery, node-redis destroys its connection to that port, and fails the commands that still await their replies there.
+
+**Why it is open.** The client closes the connection, and nothing was built. These were rejected on paper:
+
+- Listing the port as a replica. node-redis ignores replicas unless it has `useReplicas`.
+- Listing it for a while longer. The client sends it commands for as long as it is listed, so some are in flight whenever that ends.
+
+**Test.** `RedisRetryTest.listsAPortUntilItHasAnsweredItsCommands` is expected to fail.
