@@ -5,6 +5,8 @@ import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.cluster.fault.Fault;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,8 +16,11 @@ import java.util.stream.Collectors;
 
 /** The promises for the time in which a site is cut off from all others. */
 final class IsolationCheck {
-  /** A read can time out on an overloaded machine, so a few failures are not a violation. */
+  /** A read can time out on an overloaded machine, so a few timeouts are not a violation. */
   private static final double MIN_READ_SUCCESS_RATIO = 0.9;
+
+  /** A Redis error does not name its cause, so a failure that takes this long is a timeout too. */
+  private static final long MIN_TIMEOUT_NANOS = Limits.DEFAULT_TIMEOUT.toNanos() * 9 / 10;
 
   private final History history;
   private final Consumer<Violation> violations;
@@ -62,7 +67,15 @@ final class IsolationCheck {
   private void checkAvailability(List<Call> siteCalls) {
     List<Call> reads = siteCalls.stream().filter(IsolationCheck::needsOnlyLocalCopy).toList();
     List<Call> failures = reads.stream().filter(read -> !read.isSuccessfulRead()).toList();
-    if (reads.size() - failures.size() < MIN_READ_SUCCESS_RATIO * reads.size()) {
+    List<Call> errors =
+        failures.stream().filter(read -> !isTimeout(read) && !isRedirect(read)).toList();
+    if (!errors.isEmpty()) {
+      violations.accept(
+          Violation.of(
+              "P14",
+              errors.size() + " ANY reads failed during a cut without a timeout",
+              errors.getFirst()));
+    } else if (reads.size() - failures.size() < MIN_READ_SUCCESS_RATIO * reads.size()) {
       violations.accept(
           Violation.of(
               "P14",
@@ -91,6 +104,16 @@ final class IsolationCheck {
                 !fault.kind().affectsOnlyWan()
                     && fault.affectsSite(site)
                     && fault.overlapsInterval(cut.startNanos(), cut.endNanos()));
+  }
+
+  private static boolean isTimeout(Call failure) {
+    return failure.response().detail().equalsIgnoreCase(Status.DEADLINE_EXCEEDED.name())
+        || failure.endNanos() - failure.startNanos() >= MIN_TIMEOUT_NANOS;
+  }
+
+  /** A Redis client would follow it to the new leader, but the check's connections do not. */
+  private static boolean isRedirect(Call failure) {
+    return failure.response().detail().equals("MOVED");
   }
 
   private static boolean needsOnlyLocalCopy(Call call) {

@@ -76,6 +76,10 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addCall(Request request, Response response) {
+    return addCall(request, response, /* durationMillis= */ 500);
+  }
+
+  HistoryBuilder addCall(Request request, Response response, long durationMillis) {
     calls.add(
         new Call(
             calls.size() + 1,
@@ -85,7 +89,7 @@ final class HistoryBuilder {
             "node-" + site,
             request,
             nowNanos,
-            nowNanos + SECOND / 2,
+            nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMillis),
             response,
             batchId));
     nowNanos += batchId == 0 ? SECOND : 0;
