@@ -122,6 +122,7 @@ final class Timelines {
     memberships.set(site, Membership.createInitial(0, SiteSet.ofFirst(siteCount)));
     salvagedSites.remove(site);
     membershipChecker.replaceLog(site);
+    timelines.values().forEach(timeline -> timeline.forgetSite(site));
   }
 
   /** Checks that {@code header} is that of a committed version, and returns that version. */
