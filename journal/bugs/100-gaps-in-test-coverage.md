@@ -35,3 +35,11 @@ Each now fails a script of its own, so none was harmless. Writing those scripts 
 
 Most need one of two states that seeds rarely reach: a leader below the end of a completed round, or a new site that can replay an insert but not its delete.
 K9 guards against a record that K8's scan has missed, so its script hides a key from that scan.
+
+## New seeds
+
+Of 7,500 new seeds, 4,500 of them with more purges, takeovers or changes of sites, none failed a safety check. In one (9140980), a new site stayed `JOINING`: the only other site in its configuration was removed before the two had joined.
+A script confirmed that a restart with the current configuration ends that wait.
+
+Of 500 seeds with `-Dsimulator.losesImports=true`, two stalled in a takeover whose survivors had old disks, as in [bug 90](090-recoveries-that-never-end.md). A third (9210104) was an error of the check:
+it counted a version as logged at a site whose log had been destroyed before its takeover. The check now forgets a log when it is replaced.
