@@ -12,4 +12,4 @@ Found by a model tester of the clients. It came with the fix of [bug 174](174-sl
 
 **Cost.** None.
 
-**Test.** `BoundedFeedTest.failureAfterTheDeadlineDropsNoBatch`.
+**Test.** `BoundedFeedTest.failureAfterTheDeadlineDropsNoBatch`. On real processes, no write is missing any more.

@@ -46,6 +46,7 @@ public final class BoundedFeed {
   private final Map<Integer, OverdueEnd> overdueEndsByPartition = new HashMap<>();
   private final Map<Integer, Long> stopNanosByPartition = new HashMap<>();
   private final BitSet finishedPartitions = new BitSet();
+  private final BitSet overduePartitions = new BitSet();
   private @Nullable ChangeBatch uncheckedBatch;
   private long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
 
@@ -96,9 +97,12 @@ public final class BoundedFeed {
     positions[partition] = position;
     awaitedSitesByPartition.remove(partition);
     boolean isOverdue = isOverdue();
+    // A page is pulled when the previous one is taken, so it can be older than the deadline.
+    boolean isPulledOverdue = overduePartitions.get(partition);
+    overduePartitions.set(partition, isOverdue);
     if (position.inSnapshot()) {
       finishedPartitions.clear(partition);
-    } else if (hasReachedEnd(partition) || (isOverdue && batch.page().current())) {
+    } else if (hasReachedEnd(partition) || (isPulledOverdue && batch.page().current())) {
       finishedPartitions.set(partition);
       return batch;
     }

@@ -88,6 +88,28 @@ class BoundedFeedTest {
     assertThat(feed.listMissingSites()).containsExactly(1);
   }
 
+  @Test
+  void pageThatWasCurrentBeforeTheDeadlineMakesNoSiteMissing() throws InterruptedException {
+    byte[] oldPosition = encodePosition(/* inSnapshot= */ false, 5, 3, 5);
+    AtomicLong pullCount = new AtomicLong();
+    ChangeFeed source =
+        new ChangeFeed(
+            request ->
+                completedFuture(
+                    request.start() == PullRequest.Start.SNAPSHOT
+                            && pullCount.getAndIncrement() == 0
+                        ? createPage(oldPosition, /* current= */ true)
+                        : createEnd(5, 5, 5)),
+            new FeedPosition(List.of(oldPosition)),
+            PullRequest.Start.SNAPSHOT,
+            /* forBackup= */ false);
+    BoundedFeed feed = BoundedFeed.open(source, Duration.ZERO);
+
+    readToEnd(feed);
+
+    assertThat(feed.listMissingSites()).isEmpty();
+  }
+
   /** The request for the site's position fails, as in a long outage. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -13,6 +13,7 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -37,6 +38,12 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   /** The refusal of a shorter reply would save little, and its request may have had an effect. */
   private static final int MAX_UNREFUSED_REPLY_BYTES = 1024;
+
+  /** During a drain, a pipeline counts as complete after this long without input. */
+  private static final Duration PIPELINE_PAUSE = Duration.ofMillis(100);
+
+  /** Ends the refusals for a multiplexed connection, whose input never pauses. */
+  private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(2);
 
   private final class Exchange {
     final Q request;
@@ -68,6 +75,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private volatile long lastWriteTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
   private boolean draining;
+  private long drainStartNanos;
+  private boolean refusesRequests;
   private boolean suspended;
   private boolean closed;
   private boolean advanceScheduled;
@@ -245,10 +254,29 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       finishing = true;
       scheduleAdvance(context);
     } else if (event instanceof ConnectionGuard.Drain) {
-      draining = true;
-      dropWaitingRequests();
+      handleDrain();
       recordReadTimeout();
       scheduleAdvance(context);
+    }
+  }
+
+  /**
+   * A client that awaits a whole pipeline sends all of it again if the connection ends before the
+   * last reply. So a connection with waiting requests refuses those and further ones, until its
+   * input pauses.
+   */
+  private void handleDrain() {
+    if (!draining) {
+      draining = true;
+      refusesRequests = readsRepliesLate && !waiting.isEmpty();
+      drainStartNanos = System.nanoTime();
+    }
+    boolean hasEnded =
+        guard.isIdleFor(PIPELINE_PAUSE)
+            || (waiting.isEmpty()
+                && System.nanoTime() - drainStartNanos > MAX_REFUSAL_DURATION.toNanos());
+    if (!refusesRequests || hasEnded) {
+      dropWaitingRequests();
     }
   }
 
@@ -347,8 +375,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       exchange.sequence = ++startedCount;
       running.add(exchange);
       started = true;
+      Q request =
+          refusesRequests ? createOverloadRequest("the node is stopping") : exchange.request;
       var _ =
-          execute(exchange.request, exchange.sequence, exchange.arrival, exchange.results)
+          execute(request, exchange.sequence, exchange.arrival, exchange.results)
               .whenComplete((reply, failure) -> handleOutcome(context, exchange, reply, failure));
     }
     return started;

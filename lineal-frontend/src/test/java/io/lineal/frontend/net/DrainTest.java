@@ -103,6 +103,30 @@ final class DrainTest {
     }
   }
 
+  /** The end of the other connection shows that the grace period is over. */
+  @Test
+  void answersTheWholePipelineThatItInterrupts() throws Exception {
+    try (TestNode node = new TestNode();
+        TestSocket socket = new TestSocket(node.getConfig(0).respPort());
+        TestSocket other = new TestSocket(node.getConfig(0).respPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      other.send("PI");
+      CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+      socket.send("INCR k\r\n" + "PING\r\n".repeat(1500));
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      Future<?> drain = startDrain(executor, node, Duration.ZERO);
+      try {
+        assertThat(other.readToEnd()).isEmpty();
+        node.pauseEventLoops(Duration.ZERO, () -> true);
+        gate.complete(true);
+
+        assertThat(socket.readToEnd().lines()).hasSize(1501).startsWith(":1");
+      } finally {
+        drain.cancel(true);
+      }
+    }
+  }
+
   /** A command that reaches a closed socket causes a reset, which can discard unread replies. */
   @Test
   void leavesABusyRedisClientFourSecondsToReadItsLastReply() throws Exception {

@@ -1,0 +1,17 @@
+# 282. A planned stop cut a long Redis pipeline, which its client would resend whole
+
+State: fixed
+
+A model tester of the clients suspected it from reading the fix of [bug 35](035-restart-cuts-busy-redis-connection.md). [Bug 276](276-pipeline-to-one-key-is-refused.md) had made such pipelines more common.
+
+**How it showed.** A pipeline of 11,001 `INCR`s reached the standalone port of a node that was stopping. The connection ended after 2,739 replies, 1,716 of them to applied writes. With the fix, all were answered.
+
+**Cause.** After 4 s, a draining node dropped the commands that had not started, and ended the connection. That is safe for a client that resends only unanswered commands. redis-py and go-redis resend the whole pipeline.
+
+**Fix.** A connection that has waiting commands at that time answers them, and all further ones, with `REFUSED`. It ends after 100 ms without input, or after 2 s once none waits.
+
+**What remains.** A pipeline whose next part is still on its way at that moment, or that is still arriving after those 2 s. The process must exit, and the node cannot tell where a pipeline ends ([bug 87](087-redis-resend-and-incr-on-hash.md)).
+
+**Cost.** A multiplexed client with a full window gets refusals for up to 2 s, where it used to reconnect and resend.
+
+**Test.** `DrainTest.answersTheWholePipelineThatItInterrupts`.
