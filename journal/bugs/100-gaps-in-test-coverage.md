@@ -42,4 +42,5 @@ Of 7,500 new seeds, 4,500 of them with more purges, takeovers or changes of site
 A script confirmed that a restart with the current configuration ends that wait.
 
 Of 500 seeds with `-Dsimulator.losesImports=true`, two stalled in a takeover whose survivors had old disks, as in [bug 90](090-recoveries-that-never-end.md). A third (9210104) was an error of the check:
-it counted a version as logged at a site whose log had been destroyed before its takeover. The check now forgets a log when it is replaced.
+in a rebuild, it counted the log of a site that had been taken over as a surviving copy, unless the same rebuild gave up writes of such a site. It now never counts that log.
+Of 800 such seeds after the fixes of that bug, 9210369 showed the same error. In 9210008 a takeover ended, but its survivors stayed incomplete, since their old disks lacked the imports of a removed site.

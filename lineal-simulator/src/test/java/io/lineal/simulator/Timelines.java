@@ -122,7 +122,6 @@ final class Timelines {
     memberships.set(site, Membership.createInitial(0, SiteSet.ofFirst(siteCount)));
     salvagedSites.remove(site);
     membershipChecker.replaceLog(site);
-    timelines.values().forEach(timeline -> timeline.forgetSite(site));
   }
 
   /** Checks that {@code header} is that of a committed version, and returns that version. */
@@ -388,10 +387,8 @@ final class Timelines {
     environment.count(hadLog ? Coverage.REBUILD_WITH_LOG : Coverage.REBUILD);
     environment.count(Coverage.LOSS_OF_ENDED_STREAM, endedSiteRanges.size());
     for (Timeline timeline : timelines.values()) {
-      if (!endedSiteRanges.isEmpty()) {
-        // Like that of a removed site, the queue of a site that was taken over is gone.
-        getMembership(range.site()).getEndedSites().stream().forEach(timeline::forgetSite);
-      }
+      // Like that of a removed site, the queue of a site that was taken over is gone.
+      getMembership(range.site()).getEndedSites().stream().forEach(timeline::forgetSite);
       int lostCount = timeline.finishRebuild(range, endedSiteRanges);
       require(!hadLog || lostCount == 0, "logged write lost", "%s lost %d", range, lostCount);
       environment.count(Coverage.LOST_WRITE, lostCount);
