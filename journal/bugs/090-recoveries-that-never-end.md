@@ -9,10 +9,12 @@ Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). None
 | The only older site is destroyed while two are added | Fixed: the rebuild is refused at once. `StalledRecoveryScenarioTest.rebuildIsRefusedIfTheOnlyOlderSiteIsLostWhileTwoAreAdded` |
 | By reference, a takeover's merge does not salvage | Fixed. `StalledRecoveryScenarioTest.takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge` |
 | A lone site cannot drop two added sites that are lost | Fixed. `StalledRecoveryScenarioTest.loneSiteDropsTwoAddedSitesThatAreLost` and `loneSiteAddsTwoSitesThatAreOrderedAtOnce` |
-| By reference, a lone site, an old disk that skipped its trimmed log, or an incomplete leader stalls | Open for logs of earlier releases. No test, and not run again |
+| By reference, a cluster's last site stays incomplete | Fixed. `StalledRecoveryScenarioTest.loneSiteThatHasLostTheImportsOfRemovedSitesBecomesReadable` |
+| By reference, a site on old disks stays `EXPORTING`, because all other sites have lost its imports | Open for logs of earlier releases. `StalledRecoveryScenarioTest.rebuildFromOldDisksEndsIfAllOtherSitesHaveLostTheirImports` is expected to fail |
 | Forced seed 8201985 never ends | Not reproduced: a seed names the same run only at one commit |
 
-No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open row therefore needs a log that an earlier release wrote by reference, and that is still untrimmed when its site's storage disks are lost. I attempted no fix for that remainder.
+No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open row therefore needs a log that an earlier release wrote by reference, and that is still untrimmed when the storage disks of every site are lost. I attempted no fix for it.
+The other sites cannot import the log's end without its trimmed start, so ending the wait would give up writes that only this log has.
 
 ## Two added sites
 
@@ -41,3 +43,10 @@ The merge raises its cursor past the purge, so it can then sweep the other survi
 A handshake before a new site serves would also do, but needs a new phase in the membership, and leaves the same state for one round trip.
 
 **Cost.** A cluster of one site adds its second and third one after the other.
+
+## The last site
+
+**Cause.** After the other sites' removal, replicas on empty disks replayed references that nobody could resolve. They stayed incomplete, and so unreadable for scans, feeds and reads at a standby.
+
+**Fix.** The drains have moved every record to this site, and such a move is logged in full (B3). So the leader raises its cursor past the references (`LoneSiteSalvage`), and loses nothing.
+It still waits if the log has entries of 0.1.0 and a purge has started, since a purged record could then return.

@@ -11,6 +11,7 @@ import io.lineal.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site 0 is lost while no other site is complete. Imports are by reference. */
 class StalledRecoveryScenarioTest extends ScriptedScenario {
@@ -97,6 +98,49 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
     liveness.checkSitesServing();
 
     addedSites.forEach(site -> awaitVersion(update(site, KEY, "name")));
+  }
+
+  @Test
+  void loneSiteThatHasLostTheImportsOfRemovedSitesBecomesReadable() {
+    cluster.getLog(0).suspendTrimming();
+    awaitVersion(write(1, KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
+    awaitVersion(write(1, KEY, Operation.UPDATE, encodeField("theme"), /* masterSite= */ 1));
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+
+    restartWithEmptyDisks(cluster.getNodes(0));
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.getNodes(0)).allMatch(node -> node.getStatus().readable());
+    assertThat(awaitVersion(readAny(0, KEY))).isEqualTo(cluster.timelines.getLatest(KEY).number());
+    liveness.checkConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 90: a site on disks older than its trimmed log cannot salvage",
+      withExceptions = AssertionError.class)
+  void rebuildFromOldDisksEndsIfAllOtherSitesHaveLostTheirImports() {
+    List.of(1, 2).forEach(site -> cluster.getLog(site).suspendTrimming());
+    insertKeyThrough(1);
+    environment.loop.runFor(600 * SECOND);
+    SimulatedDisk oldDisk = cluster.selectLeader(0).getDisk().createCrashImage(environment);
+    awaitVersion(write(0, KEY, Operation.DELETE, Bytes.EMPTY, /* masterSite= */ 0));
+    environment.loop.runFor(900 * SECOND);
+
+    cluster.nodes.forEach(Node::crash);
+    List.of(1, 2).forEach(site -> restartWithEmptyDisks(cluster.getNodes(site)));
+    for (Node node : cluster.getNodes(0)) {
+      node.replaceDisk(oldDisk.createCrashImage(environment));
+      node.start();
+    }
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state())
+        .as("state")
+        .isEqualTo(State.SERVING);
   }
 
   @Test

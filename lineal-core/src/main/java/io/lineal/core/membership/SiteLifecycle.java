@@ -32,6 +32,7 @@ public final class SiteLifecycle {
   private final SiteRemoval removal;
   private final SiteTakeover takeover;
   private final TombstonePurge purge;
+  private final LoneSiteSalvage loneSiteSalvage;
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
@@ -63,6 +64,7 @@ public final class SiteLifecycle {
     this.takeover =
         new SiteTakeover(replica, commitLog, lease, membership, replication, moveSubmitter);
     this.purge = new TombstonePurge(replica, commitLog, membership, replication);
+    this.loneSiteSalvage = new LoneSiteSalvage(replica, commitLog, replication);
     membership.setChangeListener(replication::updateSites);
   }
 
@@ -126,6 +128,7 @@ public final class SiteLifecycle {
     if (mayChangeInsertTable()) {
       insertMover.moveRecords();
       purge.tick();
+      loneSiteSalvage.tick();
     }
     drainer.tick();
   }

@@ -68,6 +68,11 @@ final class ReferenceRelogger {
     return !mayOmitMoves || (walk != null && walk.isFinished());
   }
 
+  /** B10: returns false once the log is known to have no entry of release 0.1.0. */
+  boolean mayOmitTombstones() {
+    return mayOmitMoves;
+  }
+
   /** Takes the entry up to which the log is about to be trimmed, which often saves a read. */
   void handleTrim(long position, LogEntry entry) {
     hasSeenTrim = true;

@@ -160,6 +160,11 @@ public final class Replication {
     return relogger.mayHaveReferences();
   }
 
+  /** B10: returns false if this site's log has every imported tombstone in full. */
+  public boolean mayOmitTombstones() {
+    return relogger.mayOmitTombstones();
+  }
+
   /** B12: returns true if a replay of this site's log yields all imported moves and tombstones. */
   public boolean areMovesLogged() {
     return relogger.isFinished();
