@@ -22,8 +22,12 @@ This needs no answer from anybody, so it also holds at a cut-off site without a 
 
 No replica can undo a delete. The delete of an expired record that no request needs therefore waits until another replica has confirmed the expiry time. Reads hide the record meanwhile.
 
+**Third fix: a copy is audited.** A replica that takes a copy lacks the previous version, so it needs a witness. Once it is readable, it compares the hashes of the copied records with a replica at another site (`CopyAuditor`, C11).
+A record that differs gets the content of a majority of the replicas that did not take the same copy (`RecordVote`). With all replicas as voters, a source and the two replicas of a site that copied from it would tie with three healthy ones.
+
 | Rejected | Why |
 | --- | --- |
+| Checking each page before it is stored | A copy to a standby would take a WAN round trip per page, and could not end at a cut-off site (N3, G16) |
 | A checksum in the record | An update of an uncached record could no longer skip its disk read, and every stored and wire format would change |
 | Only a hash of the previous record in the mutation | A receiver would notice the difference, but could not tell the written fields from the altered one |
 | Always asking another site when no standby is current | An increment or a session's update would cross the WAN, which a cut-off site cannot do |
@@ -31,14 +35,16 @@ No replica can undo a delete. The delete of an expired record that no request ne
 
 **Limits.**
 
-- A copy from a suspect, for an empty standby or a site that is far behind, is not checked: `verify` then finds two replicas that differ from the others.
+- A replica serves a copied record until its audit reaches it. The audit is not resumed after a restart, skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6).
+  It has no majority in a cluster of one site, or after a copy between two. `verify` finds all of those.
+- A rebuild does not wait for the audit. If it takes one of its own site's records from a suspect, it reissues that content to every replica.
 - The feed event of an unchecked write has the suspect's whole record, at every site, and so has the backup increment that follows it.
 - A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms. G16 needs that write to succeed.
 
 **Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
 Every replica now reads the record from its disk for such a write, if it is not cached; that includes the moves of a drain, and I did not measure it. Plain updates, replacements and deletes pay nothing.
 A write no longer heals an altered replica at another site. Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites, and a master that reaches no replica keeps expired records on its disk.
-There are two new peer messages, and a new optional part of a mutation.
+An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. There are four new peer messages, and a new optional part of a mutation.
 
-**Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides. `DerivationTest`.
+**Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides; copies to a standby and to a rebuilt site. `DerivationTest`.
 `ExpiryScenarioTest` expected a lone master to delete without a request. It now expects that of a cut-off site with a standby, and of a lone master at a `LATEST` read.

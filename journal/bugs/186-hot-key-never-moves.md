@@ -10,6 +10,6 @@ Found by a model tester (review of fixes). The fix of [103](103-suspect-spreads-
 
 **Fix.** The move is recorded after the check. It has no cost.
 
-**The same mistake in `HotKeyLimiter`.** While it limited a key, a write that started a check counted twice. A call now remembers that it has been counted. That part has no test.
+**The same mistake in `HotKeyLimiter`.** While it limited a key, a write that started a check counted twice. A call now remembers that it has been counted.
 
-**Test.** `RecordCheckScenarioTest.hotKeyFollowsItsWriter`.
+**Test.** `RecordCheckScenarioTest.hotKeyFollowsItsWriter` and `checkedWriteCountsOnceTowardsTheLimitOfAHotKey`.

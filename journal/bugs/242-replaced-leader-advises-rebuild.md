@@ -10,4 +10,4 @@ Found by a model tester (review of fixes), twice in one history check. No releas
 
 **Fix.** `MembershipExchange` logs the error after that commit. It has no cost.
 
-**Test.** None: the simulator does not record log lines.
+**Test.** `ClockScenarioTest.replacedLeaderThatResumesReportsNoRollback`, through a counter beside the log statement.

@@ -1,5 +1,6 @@
 package io.lineal.core;
 
+import io.lineal.core.catchup.CopyAuditor;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.feed.FeedSource;
@@ -55,6 +56,7 @@ public final class PartitionReplica implements Replica {
   private final Eligibility eligibility;
   private final IncarnationGuard incarnationGuard;
   private final CopyReceiver copyReceiver;
+  private final CopyAuditor copyAuditor;
   private final StaleReader staleReader;
   private final ScanQueue scans;
   private final TombstoneRemover tombstoneRemover;
@@ -89,6 +91,7 @@ public final class PartitionReplica implements Replica {
     this.incarnationGuard =
         new IncarnationGuard(partition, health.getClock(), this::hasCurrentMembership);
     this.copyReceiver = new CopyReceiver(runtime);
+    this.copyAuditor = new CopyAuditor(partition, partition.repairer());
     this.staleReader = new StaleReader(partition);
     this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
     this.tombstoneRemover = new TombstoneRemover(partition);
@@ -180,6 +183,9 @@ public final class PartitionReplica implements Replica {
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
       context.statusInbox().add(node, status);
     }
+    if (isReadable()) {
+      copyAuditor.handleMessage(node, message);
+    }
     exchangeMembership(message, returnPath);
     health.getSiteContacts().handleMessage(node, message);
     role.handleMessage(node, message);
@@ -213,6 +219,11 @@ public final class PartitionReplica implements Replica {
   /** X5: returns how many mutations have contradicted their record. */
   public long getVersionGapCount() {
     return runtime.metrics().versionGaps;
+  }
+
+  /** F12: returns how often this replica has advised a rebuild, because its log lacks entries. */
+  public long getReportedRollbackCount() {
+    return runtime.metrics().reportedRollbacks;
   }
 
   @Override
@@ -395,6 +406,9 @@ public final class PartitionReplica implements Replica {
     }
     role.tick();
     copyReceiver.tick();
+    if (isReadable()) {
+      copyAuditor.tick();
+    }
     checkpointTakeover();
     partition.checkpointer().tick();
     partition.state().getCursorHistory().tick(partition.state());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -17,7 +18,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** C9, C10: bad memory alters the record at its master site, and no checksum of a file notices. */
+/**
+ * C9 to C11: bad memory alters the record at its master site, and no checksum of a file notices.
+ */
 class AlteredRecordScenarioTest extends ScriptedScenario {
   private static final byte[] COUNTER_NAME = "count".getBytes(ISO_8859_1);
 
@@ -108,6 +111,42 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     environment.loop.runFor(SECOND);
 
     assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("theme").doesNotContain("valve");
+  }
+
+  @Test
+  void standbyRepairsTheRecordThatItHasCopiedFromASuspect() {
+    Node standby = getStandby();
+    standby.crash();
+    insertManyRecords();
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    cluster.getNodes(0).forEach(Node::markSuspect);
+
+    restartWithEmptyDisks(List.of(standby));
+    waitUntil(() -> standby.getStatus().readable());
+    assertThat(standby.getDisk().getValue(KEY)).isNotEqualTo(getRemoteRecord());
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(standby.getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
+  }
+
+  @Test
+  void rebuiltSiteRepairsTheRecordThatItHasCopiedFromASuspect() {
+    awaitVersion(moveKey(KEY, 1));
+    insertManyRecords();
+    byte[] intact = getRemoteRecord();
+    alterRecord(cluster.selectLeader(2), AlteredRecordScenarioTest::alterField);
+    cluster.selectLeader(2).markSuspect();
+    cluster.getNodes(0).forEach(Node::markSuspect);
+    destroySiteZero();
+    Runnable releasePages = cluster.selectLeader(1).getStore().holdScanPages();
+
+    cluster.operator.rebuild(0);
+    waitUntil(() -> cluster.selectLeader(0).getDisk().getValue(KEY) != null);
+    assertThat(cluster.selectLeader(0).getDisk().getValue(KEY)).isNotEqualTo(intact);
+    releasePages.run();
+    environment.loop.runFor(120 * SECOND);
+
+    assertThat(cluster.getNodes(0)).map(node -> node.getDisk().getValue(KEY)).containsOnly(intact);
   }
 
   @Test
@@ -217,6 +256,14 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
     assertThat(getStandby().getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
     assertThat(replaceRecord()).isEqualTo(2);
+  }
+
+  /** They fill several pages, and exceed the leader's history. */
+  private void insertManyRecords() {
+    for (int index = 0; index < 50; index++) {
+      awaitVersion(update(0, Key.of("user" + index), "name"));
+    }
+    environment.loop.runFor(SECOND);
   }
 
   private Client.Call increment(long amount) {

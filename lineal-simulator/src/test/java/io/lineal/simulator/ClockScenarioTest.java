@@ -97,6 +97,24 @@ class ClockScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void replacedLeaderThatResumesReportsNoRollback() {
+    Node replaced = cluster.selectLeader(0);
+    replaced.getProcess().pause();
+    // It hears of its successor's mutation from the other sites, and of no new epoch.
+    cluster.network.cutLinks(
+        (from, to) -> from.site == 0 && to == replaced, /* buffersMessages= */ false);
+    waitUntil(cluster.getNodes(0).get(1)::isLeader);
+    cluster.replyChecker.submitWrite(cluster.getNodes(0).get(1), createUpdate(), replies::add);
+    environment.loop.runFor(2 * SECOND);
+    assertThat(replies).map(Reply::status).containsExactly(Status.OK);
+
+    replaced.getProcess().resume();
+    environment.loop.runFor(SECOND);
+
+    assertThat(replaced.getReplica().getReportedRollbackCount()).isZero();
+  }
+
+  @Test
   void writeExpiresWhileItsReceiverIsSuspended() {
     cluster.getNodes(0).forEach(node -> node.getProcess().suspend());
     submitUpdate(0, KEY, replies::add);

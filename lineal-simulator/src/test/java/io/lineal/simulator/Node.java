@@ -255,7 +255,13 @@ final class Node {
     leaseDuration = duration;
   }
 
-  /** From now on, the records that this node stores may differ from the committed ones. */
+  PartitionReplica getReplica() {
+    return replica;
+  }
+
+  /**
+   * From now on, the records that this node stores and serves may differ from the committed ones.
+   */
   void markSuspect() {
     isSuspect = true;
   }
@@ -280,7 +286,9 @@ final class Node {
 
   private void handleRoutingChange() {
     environment.trace("%s %s", this, getStatus());
-    environment.loop.schedule(0, () -> cluster.prober.readAllKeys(this));
+    if (!isSuspect) {
+      environment.loop.schedule(0, () -> cluster.prober.readAllKeys(this));
+    }
     cluster.reportTransition(this);
   }
 

@@ -5,6 +5,8 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.partition.HotKeyLimiter;
+import io.lineal.core.partition.Partition;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.Status;
@@ -12,6 +14,8 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 /** C9: the check of an intact record neither prevents a move nor waits for a timer. */
@@ -47,6 +51,36 @@ class RecordCheckScenarioTest extends ScriptedScenario {
     }
 
     assertThat(cluster.timelines.getMasterSite(KEY)).isEqualTo(1);
+  }
+
+  @Test
+  void checkedWriteCountsOnceTowardsTheLimitOfAHotKey() {
+    long remainingAfterUpdate = countRemainingWrites(Operation.UPDATE);
+
+    assertThat(countRemainingWrites(Operation.INCREMENT))
+        .isPositive()
+        .isEqualTo(remainingAfterUpdate);
+  }
+
+  /** Only 250,000 writes to a key would set its limit, so this sets it directly. */
+  private long countRemainingWrites(Operation operation) {
+    Node leader = cluster.selectLeader(0);
+    HotKeyLimiter limiter =
+        assertThat(leader.getReplica())
+            .extracting("partition", InstanceOfAssertFactories.type(Partition.class))
+            .actual()
+            .state()
+            .getHotKeyLimiter();
+    limiter.releaseKey(KEY);
+    limiter.limitKey(KEY);
+    List<Reply> replies = new ArrayList<>();
+    byte[] field = Counters.encodeField("count".getBytes(UTF_8), 1);
+    cluster.replyChecker.submitWrite(
+        leader, createWrite(KEY, operation, field, WriteRequest.AUTOMATIC_MASTER), replies::add);
+    waitUntil(() -> !replies.isEmpty());
+    return Stream.generate(() -> limiter.tryAdmitWrite(KEY))
+        .takeWhile(admitted -> admitted)
+        .count();
   }
 
   @Test

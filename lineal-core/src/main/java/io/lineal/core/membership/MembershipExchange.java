@@ -163,6 +163,7 @@ final class MembershipExchange {
           "Partition {} has lost log entries that site {} has seen; start the site on its current disks, or rebuild it",
           runtime.settings().partition(),
           rollbackWitnessSite);
+      runtime.metrics().reportedRollbacks++;
       rollbackWitnessSite = null;
     }
   }

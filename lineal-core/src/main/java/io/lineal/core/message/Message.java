@@ -323,6 +323,13 @@ public sealed interface Message {
   /** The reply to a {@link DigestRequest}, from a replica that has an intact record. */
   record DigestReply(Key key, RecordDigest digest) implements Message {}
 
+  /** C11: asks any replica for the digests of its next records that {@code base} does not cover. */
+  record AuditRequest(long requestId, SequenceVector base, ScanPosition from) implements Message {}
+
+  /** The reply to an {@link AuditRequest}; {@code next} is null at the end of the partition. */
+  record AuditPage(long requestId, @Nullable ScanPosition next, List<DigestReply> digests)
+      implements Message {}
+
   /** Asks any replica for its record of {@code key}, which is damaged or disputed at the sender. */
   record RepairRequest(Key key) implements Message {}
 

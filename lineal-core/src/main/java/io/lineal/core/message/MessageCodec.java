@@ -43,6 +43,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a format version, a type, and its components in declaration order. */
@@ -73,6 +74,8 @@ public final class MessageCodec {
   private static final int REPAIR_REPLY = 31;
   private static final int DIGEST_REQUEST = 32;
   private static final int DIGEST_REPLY = 33;
+  private static final int AUDIT_REQUEST = 34;
+  private static final int AUDIT_PAGE = 35;
   private static final int MEMBERSHIP_REQUEST = 40;
   private static final int MEMBERSHIP_REPLY = 41;
   private static final int PREFIX_REQUEST = 50;
@@ -172,9 +175,15 @@ public final class MessageCodec {
         output.putByte(DIGEST_REQUEST).putLong(request.epoch()).putLong(request.appliedPosition());
         output.putSized(request.key().getBytes());
       }
-      case Message.DigestReply reply -> {
-        output.putByte(DIGEST_REPLY).putSized(reply.key().getBytes());
-        output.putSized(reply.digest().encode());
+      case Message.DigestReply reply -> writeDigest(output.putByte(DIGEST_REPLY), reply);
+      case Message.AuditRequest request -> {
+        request.base().write(output.putByte(AUDIT_REQUEST).putLong(request.requestId()));
+        writePosition(output, request.from());
+      }
+      case Message.AuditPage page -> {
+        writeOptionalPosition(output.putByte(AUDIT_PAGE).putLong(page.requestId()), page.next());
+        output.putInt(page.digests().size());
+        page.digests().forEach(digest -> writeDigest(output, digest));
       }
       case RepairRequest request ->
           output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
@@ -237,9 +246,15 @@ public final class MessageCodec {
       case PREFIX_REQUEST -> new PrefixRequest(KeyPrefix.read(input), input.get(), input.getLong());
       case DIGEST_REQUEST ->
           new Message.DigestRequest(input.getLong(), input.getLong(), Key.wrap(readSized(input)));
-      case DIGEST_REPLY ->
-          new Message.DigestReply(
-              Key.wrap(readSized(input)), RecordDigest.decode(readSized(input)));
+      case DIGEST_REPLY -> readDigest(input);
+      case AUDIT_REQUEST ->
+          new Message.AuditRequest(
+              input.getLong(), SequenceVector.read(input), readPosition(input));
+      case AUDIT_PAGE ->
+          new Message.AuditPage(
+              input.getLong(),
+              readBoolean(input) ? readPosition(input) : null,
+              Stream.generate(() -> readDigest(input)).limit(Formats.readCount(input)).toList());
       case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
       case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());
@@ -262,6 +277,15 @@ public final class MessageCodec {
               readSized(input));
       default -> throw new IllegalStateException("peer message has unknown type " + type);
     };
+  }
+
+  private static void writeDigest(ByteSink output, Message.DigestReply reply) {
+    output.putSized(reply.key().getBytes()).putSized(reply.digest().encode());
+  }
+
+  private static Message.DigestReply readDigest(ByteBuffer input) {
+    return new Message.DigestReply(
+        Key.wrap(readSized(input)), RecordDigest.decode(readSized(input)));
   }
 
   private static void writeHeartbeat(ByteSink output, Heartbeat heartbeat) {

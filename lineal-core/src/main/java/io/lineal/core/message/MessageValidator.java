@@ -121,6 +121,16 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.PrefixRequest request -> checkHomeSite(request.homeSite());
       case Message.DigestRequest request -> checkSlot(request.key().getSlot());
       case Message.DigestReply reply -> checkSlot(reply.key().getSlot());
+      case Message.AuditRequest request -> {
+        checkVectors(request.base());
+        checkPosition(request.from());
+      }
+      case Message.AuditPage page -> {
+        if (page.next() != null) {
+          checkPosition(page.next());
+        }
+        page.digests().forEach(this::checkMessage);
+      }
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
           checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);

@@ -22,6 +22,9 @@ public final class Metrics {
   /** X5: the mutations that contradicted their record. It is logged, and not in the status. */
   public long versionGaps;
 
+  /** F12: the rollbacks of the log that were reported. It is logged, and not in the status. */
+  public long reportedRollbacks;
+
   public ReplicaStatus.Counters getCounters() {
     return new ReplicaStatus.Counters(
         requests,

@@ -16,6 +16,7 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,8 @@ public final class PartitionState {
   private long copiedBytes;
   private long multiSiteCount;
   private long localCopyPosition;
+  private long copiedBytesAtCopyEnd;
+  private @Nullable UnauditedCopy unauditedCopy;
 
   PartitionState(
       ReplicaRuntime runtime, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
@@ -437,11 +440,26 @@ public final class PartitionState {
    */
   void applyCopyEnd(Change copyEnd) {
     List<SequenceVector> vectors = copyEnd.getCopyVectors();
+    if (copiedBytes != copiedBytesAtCopyEnd) {
+      copiedBytesAtCopyEnd = copiedBytes;
+      addUnauditedCopy(new UnauditedCopy(vectors.getFirst(), /* isFromOtherSite= */ true));
+    }
     if (cursor.covers(vectors.getFirst())) {
       cursor.raiseTo(vectors.get(1));
       predecessors = predecessors.copy();
       predecessors.raiseTo(vectors.getLast());
     }
+  }
+
+  private void addUnauditedCopy(UnauditedCopy copy) {
+    unauditedCopy = unauditedCopy == null ? copy : unauditedCopy.combine(copy);
+  }
+
+  /** C11: returns the copies that have ended since the last call, if any. */
+  public @Nullable UnauditedCopy pollUnauditedCopy() {
+    UnauditedCopy copy = unauditedCopy;
+    unauditedCopy = null;
+    return copy;
   }
 
   void finishEntry(LogEntry entry) {
@@ -454,6 +472,7 @@ public final class PartitionState {
 
   /** B7: adopts the progress of the local replica whose records have been copied. */
   void finishLocalCopy(Progress source) {
+    addUnauditedCopy(new UnauditedCopy(cursor.copy(), /* isFromOtherSite= */ false));
     cursor.raiseTo(source.cursor());
     predecessors = predecessors.copy();
     predecessors.raiseTo(source.predecessors());

@@ -120,6 +120,23 @@ public final class RecordRepairer {
         runtime.settings().partition(),
         RecordFormat.getVersion(record, 0),
         key.getSlot());
+    storeRepairedRecord(key, record);
+  }
+
+  /**
+   * C11: like {@link #replaceAlteredRecord}, for a record that the source of a copy had altered.
+   */
+  public void replaceCopiedRecord(Key key, byte[] record) {
+    LOGGER.error(
+        "Partition {} has replaced version {} of a record in slot {}, which it had copied from a"
+            + " replica that had altered it. Run 'lineal verify'",
+        runtime.settings().partition(),
+        RecordFormat.getVersion(record, 0),
+        key.getSlot());
+    storeRepairedRecord(key, record);
+  }
+
+  private void storeRepairedRecord(Key key, byte[] record) {
     store.put(key, record, 0, record.length);
     runtime.metrics().damagedRecords++;
     runtime.metrics().repairedRecords++;

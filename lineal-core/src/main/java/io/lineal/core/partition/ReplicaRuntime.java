@@ -78,7 +78,7 @@ public record ReplicaRuntime(
           case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
           // It refers to the entries that were pushed before it.
           case Message.DigestRequest _ -> Lane.STREAM;
-          case Message.CopyPage _, Message.MutationPage _ -> Lane.COPY;
+          case Message.CopyPage _, Message.MutationPage _, Message.AuditPage _ -> Lane.COPY;
           case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
           case Message.CallProbe _, Message.CallProbeReply _, Message.DigestReply _ -> Lane.CALL;
           default -> Lane.CONTROL;

@@ -66,7 +66,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(4113729582L);
+        .isEqualTo(3644333200L);
   }
 
   private List<Message> createMessages() {
@@ -126,6 +126,13 @@ class MessageCodecTest {
         new Message.DigestReply(
             Key.of("key" + drawLong()),
             new RecordDigest(drawLong(), drawSite(), drawLong(), drawLong(), random.nextBoolean())),
+        new Message.AuditRequest(drawLong(), drawVector(), new ScanPosition(7, drawBytes())),
+        new Message.AuditPage(
+            drawLong(),
+            random.nextBoolean() ? null : new ScanPosition(8, drawBytes()),
+            List.of(
+                new Message.DigestReply(Key.of("key" + drawLong()), RecordDigest.ABSENT),
+                new Message.DigestReply(Key.of("key" + drawLong()), RecordDigest.ABSENT))),
         new Message.RepairRequest(Key.of("key" + drawLong())),
         new Message.RepairReply(Key.of("key" + drawLong()), drawBytes()),
         new Message.MutationRequest(drawLong(), drawLong()),
