@@ -122,6 +122,15 @@ final class ZooKeeperFiles {
     deleteScratch();
   }
 
+  /** Creates the data directory if it was deleted, so that its files are rewritten from memory. */
+  synchronized void restoreDataDirectory() throws IOException {
+    if (Files.notExists(dataDirectory)) {
+      finishInstall();
+      suspect |= Files.notExists(dataDirectory);
+      DurableFiles.createDirectories(dataDirectory);
+    }
+  }
+
   /** The data directory is missing only between the two renames, when the staged one is whole. */
   private void finishInstall() throws IOException {
     if (Files.notExists(dataDirectory) && !Files.notExists(stagedDirectory)) {

@@ -48,6 +48,7 @@ final class ZooKeeperStorage extends FileTxnSnapLog {
         throw new IOException(failure.getMessage(), failure);
       }
       try {
+        files.restoreDataDirectory();
         operation.run();
       } catch (ClosedByInterruptException e) {
         throw e; // ZooKeeper has abandoned the election or the peer.

@@ -178,6 +178,25 @@ final class MetadataFaultTest {
   }
 
   @Test
+  void runningPeerWritesItsDeletedDirectoryAgain() throws IOException {
+    site.stopAll();
+    ZooKeeperFiles files = new ZooKeeperFiles(site.getDirectory(0).resolve("zookeeper"));
+    ZooKeeperStorage storage = new ZooKeeperStorage(files, _ -> {});
+    ZooKeeperDatabase database =
+        new ZooKeeperDatabase(storage, files, () -> new QueueNodeIdentity(TestSite.SITE, "node"));
+    database.loadDataBase();
+    QueueMetadata expected = files.loadHistory().metadata();
+    TestFiles.delete(getDataDirectory(0));
+
+    storage.runOperation(() -> files.saveCheckpoint(stored -> stored.withAcceptedEpoch(100)));
+    assertThat(files.isSuspect()).isTrue();
+    database.verifyFiles();
+
+    assertThat(files.loadHistory().metadata()).isEqualTo(expected);
+    storage.close();
+  }
+
+  @Test
   void stopsWhenZooKeeperCannotWriteAndResumesAfterARestart() throws Exception {
     site.stopAll();
     AtomicBoolean isFull = new AtomicBoolean();
