@@ -18,4 +18,4 @@ This fix caused bugs [207](207-drain-keeps-dead-holder.md), [208](208-growth-put
 **Cost.** More queue nodes no longer spread the load, beyond one spare node: at six nodes each stores 5/6 of the logs instead of half. Existing sites of five or more nodes grow after the upgrade, and need that space.
 Five copies on three hosts put two on a host. A site of five may now be drained to three.
 
-**Tests.** `MembershipTest.siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoDisks`, and `QueuePlannerTest`. Its test of [bug 15](015-votes-stay-on-one-host.md) now has four nodes instead of six, so that it still has three votes. `returnsVotesAndCopiesToEachHostOfTwoNodes` covers six. Two cases of `FirstStartTest` have four nodes too. They stop a voter, so they wait for ZooKeeper's quorum before their one open.
+**Tests.** `MembershipTest.siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoNodes`, and `QueuePlannerTest`. Its test of [bug 15](015-votes-stay-on-one-host.md) now has four nodes instead of six, so that it still has three votes. `returnsVotesAndCopiesToEachHostOfTwoNodes` covers six. Two cases of `FirstStartTest` have four nodes too. They stop a voter, so they wait for ZooKeeper's quorum before their one open.

@@ -86,6 +86,7 @@ final class FirstStartTest {
       }
 
       await()
+          .failFast(() -> site.isReady(0) || site.isReady(3))
           .during(Duration.ofSeconds(3))
           .atMost(TaskQueue.TIMEOUT)
           .until(() -> !site.isReady(0) && !site.isReady(3));

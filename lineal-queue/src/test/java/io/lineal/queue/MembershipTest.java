@@ -102,7 +102,7 @@ final class MembershipTest {
   }
 
   @Test
-  void siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoDisks() throws Exception {
+  void siteThatHasGrownToFiveNodesSurvivesTheLossOfTwoNodes() throws Exception {
     try (TestSite site = new TestSite(directory, 3)) {
       site.startAll();
       QueueClient client = site.joinClient();
