@@ -18,7 +18,7 @@ A model tester (queue) saw it once on each of two builds. It was then shown on s
 Imports go on at `LOW`, because two full sites can free their logs only by importing each other's. The reclaimer then also rewrites any segment that is less than half live.
 Comparing `queue.max_size` with the disk's size was rejected: the limit is uncompressed, and the disk may be shared or grow.
 
-On separate processes the site now refuses writes, survives a kill of all its nodes while it is full, and accepted writes 38 s after the other site's start. Two sites that are both full were not run.
+On separate processes the site now refuses writes, survives a kill of all its nodes while it is full, and accepted writes 38 s after the other site's start. Sites that are all full were [bug 260](260-full-sites-wait-for-each-other.md), and empty entries in the reserve [bug 261](261-empty-entries-use-reserve.md).
 
 **Limits.** Other programs can still take ZooKeeper's space, and journals that an earlier build has filled have no reserve. Both need more space, as before.
 

@@ -78,6 +78,11 @@ final class LedgerWriter implements PartitionLog.Writer {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return ledgers.getCapacityBytes(chain.ensemble());
+  }
+
+  @Override
   public void setListener(PartitionLog.Listener listener) {
     this.listener = listener;
     long ledgerId = ledgers.getLastLedgerId(chain);

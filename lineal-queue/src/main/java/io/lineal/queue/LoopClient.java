@@ -48,6 +48,10 @@ final class LoopClient {
     return client.getSpace(ensemble);
   }
 
+  long getCapacityBytes(List<String> ensemble) {
+    return client.getCapacityBytes(ensemble);
+  }
+
   /** Runs {@code action} on the loop: inside this call if that is the calling thread. */
   void dispatch(Consumer<LedgerClient> action) {
     if (loop.inEventLoop()) {

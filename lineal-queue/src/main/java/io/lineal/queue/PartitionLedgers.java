@@ -32,6 +32,7 @@ final class PartitionLedgers {
   private final Supplier<QueueMembership> membership;
   private final CommittedPositions committedPositions;
   private final int partition;
+  private final int partitionCount;
   private final String path;
 
   PartitionLedgers(
@@ -46,6 +47,7 @@ final class PartitionLedgers {
     this.client = client;
     this.committedPositions = committedPositions;
     this.partition = partition;
+    partitionCount = site.identity().partitionCount();
     path = site.getLogsPath() + "/" + partition;
   }
 
@@ -104,6 +106,11 @@ final class PartitionLedgers {
 
   void recordCommitted(long position) {
     committedPositions.raisePosition(partition, position);
+  }
+
+  /** Returns this log's share of the journals of {@code ensemble}. */
+  long getCapacityBytes(Ensemble ensemble) {
+    return client.getCapacityBytes(ensemble.bookieIds()) / partitionCount;
   }
 
   LoopClient getClient() {

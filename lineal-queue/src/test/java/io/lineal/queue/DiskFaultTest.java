@@ -450,6 +450,18 @@ final class DiskFaultTest {
     waitForSpace(successor, QueueSpace.AVAILABLE);
   }
 
+  @Test
+  void reportsEachLogItsShareOfTheDisks() throws IOException {
+    BlockingWriter writer = site.open(client, 0);
+    long shareBytes = Files.getFileStore(directory).getTotalSpace() / 4;
+
+    await()
+        .atMost(TaskQueue.TIMEOUT)
+        .until(() -> writer.getWriter().getCapacityBytes() <= shareBytes);
+
+    assertThat(writer.getWriter().getCapacityBytes()).isGreaterThanOrEqualTo((32 << 20) / 4);
+  }
+
   private static void waitForSpace(BlockingWriter writer, QueueSpace expected) {
     await().atMost(TaskQueue.TIMEOUT).until(() -> writer.getWriter().getSpace() == expected);
   }

@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.QueueSpace;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** The disks of a site's queue fill before its log has reached its size limit. */
 class QueueSpaceScenarioTest extends ScriptedScenario {
+  private static final long BACKLOG_LIMIT_BYTES = 6000;
+
   QueueSpaceScenarioTest() {
     super(/* importsByValue= */ true, /* retentionBytes= */ 10_000_000);
   }
@@ -52,6 +55,53 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
     assertThat(getLoggedBytes(1)).isEqualTo(loggedBytes);
     cluster.getLog(1).setSpace(QueueSpace.AVAILABLE);
     liveness.checkConvergence();
+  }
+
+  /** Entries behind an unsent write cannot be trimmed, and would use up the journals' reserve. */
+  @Test
+  void appendsNoHeartbeatsWhileSpaceIsLow() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setSpace(QueueSpace.LOW);
+    cluster.getNodes(0).stream().filter(node -> !node.getStatus().leader()).forEach(Node::crash);
+    environment.loop.runFor(2 * SECOND);
+    long position = cluster.getLog(0).getLastPosition();
+
+    environment.loop.runFor(20 * SECOND);
+
+    assertThat(cluster.getLog(0).getLastPosition()).isEqualTo(position);
+    cluster.getLog(0).setSpace(QueueSpace.AVAILABLE);
+    environment.loop.runFor(2 * SECOND);
+    assertThat(cluster.getLog(0).getLastPosition()).isGreaterThan(position);
+  }
+
+  @Test
+  void isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
+    // Entries that another site has are no part of the backlog, although they are retained.
+    assertThat(submitUpdates()).containsOnly(Status.OK);
+    liveness.checkConvergence();
+    long sentBytes = getLoggedBytes(0);
+    assertThat(sentBytes).isGreaterThan(2 * BACKLOG_LIMIT_BYTES);
+    Runnable heal = cluster.network.isolateSite(0);
+
+    assertThat(submitUpdates()).endsWith(Status.QUEUE_FULL);
+
+    assertThat(getLoggedBytes(0) - sentBytes).isCloseTo(BACKLOG_LIMIT_BYTES, withinPercentage(10));
+    heal.run();
+    environment.loop.runFor(10 * SECOND);
+    assertThat(submitUpdates()).containsOnly(Status.OK);
+    liveness.checkConvergence();
+  }
+
+  private List<Status> submitUpdates() {
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      submitUpdate(0, KEY, reply -> statuses.add(reply.status()));
+      environment.loop.runFor(SECOND / 20);
+    }
+    environment.loop.runFor(SECOND);
+    return statuses;
   }
 
   private long getLoggedBytes(int site) {

@@ -44,6 +44,7 @@ final class SimulatedLog {
   private long trimPosition = 1;
   private boolean trimmingSuspended;
   private QueueSpace space = QueueSpace.AVAILABLE;
+  private long capacityBytes = Long.MAX_VALUE;
   private long unreadablePosition;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
@@ -61,6 +62,10 @@ final class SimulatedLog {
     this.environment = environment;
     this.rates = rates;
     this.onCommit = onCommit;
+  }
+
+  void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   void setSpace(QueueSpace space) {
@@ -291,6 +296,11 @@ final class SimulatedLog {
     @Override
     public QueueSpace getSpace() {
       return space;
+    }
+
+    @Override
+    public long getCapacityBytes() {
+      return capacityBytes;
     }
 
     @Override

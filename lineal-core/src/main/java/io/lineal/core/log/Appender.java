@@ -262,8 +262,13 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     appended.raiseTo(target);
   }
 
+  /** While space is low, periodic barriers would use up the reserve that a failover needs. */
   @Override
   public void addBarrier(Runnable onApplied) {
+    if (confirmsWithoutEntry() && writer.getSpace() != QueueSpace.AVAILABLE) {
+      confirmer.addWaiter(onApplied);
+      return;
+    }
     callbacks.add(onApplied);
     countItem(/* isAwaited= */ true);
     policy.recordRequest();

@@ -39,6 +39,7 @@ final class LogTrimmer {
   private final Runnable onReadFailure;
   private final Standbys standbys;
   private final List<RemoteSite> sites;
+  private final BacklogLimit backlogLimit;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0));
   private BiConsumer<Long, LogEntry> trimListener = (_, _) -> {};
   private long trimmedBytes;
@@ -80,6 +81,7 @@ final class LogTrimmer {
     this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
+    this.backlogLimit = new BacklogLimit(replica, log);
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = runtime.getNanos();
@@ -101,10 +103,13 @@ final class LogTrimmer {
   }
 
   /**
-   * Returns true if writes are refused: at the log's size limit, or at that of the queue's disks.
+   * Returns true if writes are refused: at the log's size limit, at that of the queue's disks, or
+   * at that of the backlog.
    */
   boolean isFull() {
-    return getLogBytes() >= runtime.settings().maxLogBytes() || isSpaceLow();
+    return getLogBytes() >= runtime.settings().maxLogBytes()
+        || isSpaceLow()
+        || backlogLimit.isReached(/* headerBytes= */ 0);
   }
 
   private boolean isSpaceLow() {
@@ -140,7 +145,11 @@ final class LogTrimmer {
   }
 
   void tick() {
-    commitLog.setLogFull(computeStoredBytes() >= runtime.settings().maxLogBytes() || isSpaceLow());
+    backlogLimit.tick(findImportedSequence(), sites.size() + 1, computeStoredBytes());
+    commitLog.setLogFull(
+        computeStoredBytes() >= runtime.settings().maxLogBytes()
+            || isSpaceLow()
+            || backlogLimit.isReached(commitLog.getEntryOverheadBytes()));
     long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
     if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
       return;
@@ -230,6 +239,16 @@ final class LogTrimmer {
     return established.isEmpty() && sites.stream().noneMatch(RemoteSite::isReachable)
         ? sites
         : established;
+  }
+
+  /**
+   * Returns the highest sequence of this site that a site of {@link #listCheckpointingSites} has.
+   */
+  private long findImportedSequence() {
+    return listCheckpointingSites(replica.state().getMembership()).stream()
+        .mapToLong(site -> site.getStatus().cursor().get(runtime.getSite()))
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   private long getCheckpointedSequence(RemoteSite site) {

@@ -60,6 +60,11 @@ public interface PartitionLog {
       return QueueSpace.AVAILABLE;
     }
 
+    /** Returns this log's share of the space on those queue nodes. Does not block. */
+    default long getCapacityBytes() {
+      return Long.MAX_VALUE;
+    }
+
     /** Sets the receiver of this writer's events. Called once, before the first append. */
     void setListener(Listener listener);
 

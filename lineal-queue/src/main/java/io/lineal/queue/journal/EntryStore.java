@@ -47,4 +47,9 @@ public interface EntryStore {
   default QueueSpace getSpace() {
     return QueueSpace.AVAILABLE;
   }
+
+  /** Returns about how many bytes the journal can hold before its space is low. */
+  default long getCapacityBytes() {
+    return Long.MAX_VALUE;
+  }
 }

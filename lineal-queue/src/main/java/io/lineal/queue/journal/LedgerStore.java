@@ -223,10 +223,17 @@ public final class LedgerStore implements EntryStore, Closeable {
   @Override
   public @Nullable CompletableFuture<@Nullable Void> addUnlessFenced(
       EntryAddress address, ByteBuffer payload) throws IOException {
+    JournalRecord record = createRecord(address, payload);
     synchronized (fencedLedgerIdByPartition) {
       int partition = LedgerIds.getPartition(address.ledgerId());
       boolean fenced = address.ledgerId() <= fencedLedgerIdByPartition.getOrDefault(partition, -1L);
-      return fenced ? null : writer.enqueue(createRecord(address, payload));
+      if (fenced) {
+        return null;
+      }
+      // Reads repeat the last entry of a full log, whose journal may have no space to rewrite it.
+      return Locations.isReadable(index.getLocation(address))
+          ? CompletableFuture.completedFuture(null)
+          : writer.enqueue(record);
     }
   }
 
@@ -355,6 +362,11 @@ public final class LedgerStore implements EntryStore, Closeable {
   @Override
   public QueueSpace getSpace() {
     return pool.getSpace();
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return pool.getCapacityBytes();
   }
 
   public JournalStatistics getStatistics() {

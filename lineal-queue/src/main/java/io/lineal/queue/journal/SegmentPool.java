@@ -53,6 +53,7 @@ final class SegmentPool implements Closeable {
   private final BlockingQueue<JournalSegment> spares = new LinkedBlockingQueue<>();
   private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
+  private volatile long capacityBytes = Long.MAX_VALUE;
   private volatile boolean diskFull;
   private volatile boolean lastTakeFailed;
 
@@ -92,6 +93,21 @@ final class SegmentPool implements Closeable {
 
   long getDiskFreeBytes() {
     return directory.toFile().getUsableSpace();
+  }
+
+  /** Returns the size of the segments that the disk can hold besides the spares. Does no I/O. */
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** A file system that does not know its free space reports 0. */
+  private void measureCapacity() {
+    long freeBytes = getDiskFreeBytes();
+    long segmentCount = segments.size() + Math.max(freeBytes - RESERVED_BYTES, 0) / SEGMENT_BYTES;
+    capacityBytes =
+        freeBytes == 0 && !diskFull
+            ? Long.MAX_VALUE
+            : Math.max(segmentCount - MIN_SPARE_COUNT, 1) * SEGMENT_BYTES;
   }
 
   /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
@@ -165,6 +181,7 @@ final class SegmentPool implements Closeable {
 
   /** Creates or deletes at most one spare. Returns true if another call has work to do at once. */
   boolean adjustSpares() throws IOException, InterruptedException {
+    measureCapacity();
     // An expired spare is replaced before it is deleted, because the disk may be full.
     if (spares.stream().filter(spare -> !spare.isExpired()).count() < MIN_SPARE_COUNT) {
       return tryCreateSpare();

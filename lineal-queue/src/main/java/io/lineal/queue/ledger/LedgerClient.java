@@ -7,6 +7,7 @@ import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
 import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class LedgerClient {
   /** Of the reachable nodes. It is empty while all have space. */
   private volatile Map<String, QueueSpace> spaceByNodeId = Map.of();
 
+  private volatile Map<String, Long> capacityByNodeId = Map.of();
   private long lastOperationId;
   private boolean closed;
 
@@ -78,6 +80,18 @@ public final class LedgerClient {
             .skip(ensemble.size() / 2)
             .findFirst()
             .orElse(QueueSpace.AVAILABLE);
+  }
+
+  /** Like {@link #getSpace}, for the capacity of the journals. Thread-safe. */
+  public long getCapacityBytes(List<String> ensemble) {
+    Map<String, Long> capacities = capacityByNodeId;
+    return ensemble.stream()
+        .filter(capacities::containsKey)
+        .map(capacities::get)
+        .sorted(Comparator.reverseOrder())
+        .skip(ensemble.size() / 2)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The caller must be the only writer that {@code ledgerId} ever has. */
@@ -192,6 +206,10 @@ public final class LedgerClient {
             .filter(NodeLink::isReachable)
             .map(NodeLink::getNodeId)
             .collect(Collectors.toUnmodifiableSet());
+    capacityByNodeId =
+        links.values().stream()
+            .filter(NodeLink::isReachable)
+            .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getCapacityBytes));
     spaceByNodeId =
         links.values().stream().allMatch(link -> link.getSpace() == QueueSpace.AVAILABLE)
             ? Map.of()

@@ -41,8 +41,14 @@ public sealed interface LedgerMessage {
   /** The node returns it. */
   record Ping() implements LedgerMessage {}
 
-  /** The node sends it after a request if its space has changed. It is available at first. */
-  record SpaceReport(QueueSpace space) implements LedgerMessage {}
+  /**
+   * The node sends it after a request if a value has changed.
+   *
+   * @param capacityBytes what its journal can hold before its space is low
+   */
+  record SpaceReport(QueueSpace space, long capacityBytes) implements LedgerMessage {
+    static final SpaceReport INITIAL = new SpaceReport(QueueSpace.AVAILABLE, Long.MAX_VALUE);
+  }
 
   /** Stores an entry. A fence stops it unless {@code isRecovery}. The reply is an AddResult. */
   record Add(long operationId, StoredEntry entry, boolean isRecovery) implements LedgerMessage {}

@@ -86,7 +86,9 @@ public final class LedgerMessageCodec {
                 });
       }
       case Ping _ -> out.writeByte(PING);
-      case SpaceReport report -> writeText(out.writeByte(SPACE_REPORT), report.space().name());
+      case SpaceReport report ->
+          writeText(
+              out.writeByte(SPACE_REPORT).writeLong(report.capacityBytes()), report.space().name());
       case Add add -> {
         out.writeByte(ADD).writeLong(add.operationId());
         writeEntry(out, add.entry());
@@ -144,7 +146,10 @@ public final class LedgerMessageCodec {
       case HELLO -> readHello(in);
       case WELCOME -> new Welcome(readHello(in), readDiskIds(in));
       case PING -> new Ping();
-      case SPACE_REPORT -> new SpaceReport(QueueSpace.valueOf(readText(in)));
+      case SPACE_REPORT -> {
+        long capacityBytes = in.readLong();
+        yield new SpaceReport(QueueSpace.valueOf(readText(in)), capacityBytes);
+      }
       case ADD -> new Add(in.readLong(), readEntry(in), in.readBoolean());
       case FENCE -> new Fence(in.readLong(), in.readLong());
       case READ ->

@@ -2,7 +2,6 @@ package io.lineal.queue.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.EntryStore;
 import io.lineal.queue.ledger.LedgerMessage.Add;
@@ -48,7 +47,7 @@ public final class LedgerSession {
   private final Executor recoveryExecutor;
   private final Consumer<LedgerMessage> output;
   private boolean verified;
-  private QueueSpace reportedSpace = QueueSpace.AVAILABLE;
+  private SpaceReport lastReport = SpaceReport.INITIAL;
 
   /**
    * Creates a session that has not seen its hello. Reads of the store block, so they run on the
@@ -103,10 +102,10 @@ public final class LedgerSession {
       default ->
           throw new IOException("unexpected message of type " + message.getClass().getSimpleName());
     }
-    QueueSpace space = store.getSpace();
-    if (space != reportedSpace) {
-      reportedSpace = space;
-      output.accept(new SpaceReport(space));
+    SpaceReport report = new SpaceReport(store.getSpace(), store.getCapacityBytes());
+    if (!report.equals(lastReport)) {
+      lastReport = report;
+      output.accept(report);
     }
   }
 

@@ -46,7 +46,7 @@ final class NodeLink implements Network.Listener {
   private State state = State.DISCONNECTED;
   private Network.@Nullable Connection connection;
   private @Nullable Welcome welcome;
-  private QueueSpace space = QueueSpace.AVAILABLE;
+  private SpaceReport spaceReport = SpaceReport.INITIAL;
   private long silentTicks;
   private long retryTicks;
 
@@ -74,7 +74,11 @@ final class NodeLink implements Network.Listener {
   }
 
   QueueSpace getSpace() {
-    return space;
+    return spaceReport.space();
+  }
+
+  long getCapacityBytes() {
+    return spaceReport.capacityBytes();
   }
 
   void connect() {
@@ -146,7 +150,7 @@ final class NodeLink implements Network.Listener {
       if (message instanceof Reply reply) {
         listener.handleReply(this, reply);
       } else if (message instanceof SpaceReport report) {
-        space = report.space();
+        spaceReport = report;
       }
     } else if (state == State.VERIFYING
         && message instanceof Welcome received
@@ -156,7 +160,7 @@ final class NodeLink implements Network.Listener {
         return;
       }
       welcome = received;
-      space = QueueSpace.AVAILABLE;
+      spaceReport = SpaceReport.INITIAL;
       state = State.VERIFIED;
       silentTicks = 0;
       requireNonNull(connection).confirmIdentity();

@@ -92,6 +92,21 @@ final class LedgerStoreTest {
         .containsExactly(new EntryRange(LEDGER, 0, 2), new EntryRange(LEDGER, 3, 4));
   }
 
+  /** Reads repeat the last entry of a full log, which must not use up the journal's reserve. */
+  @Test
+  void acknowledgesARepeatedEntryWithoutAWriteUntilItIsFenced() throws Exception {
+    EntryAddress address = new EntryAddress(LEDGER, 0);
+    addEntry(LEDGER, 0, SMALL);
+    long progress = store.getProgress();
+
+    assertThat(store.addUnlessFenced(address, createPayload(0, SMALL))).isCompleted();
+    store.writeQueued();
+
+    assertThat(store.getProgress()).isEqualTo(progress);
+    store.fence(LEDGER);
+    assertThat(store.addUnlessFenced(address, createPayload(0, SMALL))).isNull();
+  }
+
   @Test
   void reportsCorruptionBeforeTheLastBatchAsDamage() throws IOException {
     addThreeSmallEntries();

@@ -52,7 +52,7 @@ final class LedgerMessageCodecTest {
                 new LedgerMessage.Hello("cluster", text, new UUID(1, 2), "node"),
                 Map.of(text, number)),
             new LedgerMessage.Ping(),
-            new LedgerMessage.SpaceReport(flag ? QueueSpace.LOW : QueueSpace.CRITICAL),
+            new LedgerMessage.SpaceReport(flag ? QueueSpace.LOW : QueueSpace.CRITICAL, number),
             new LedgerMessage.Add(number, entry, flag),
             new LedgerMessage.Fence(number, ~number),
             new LedgerMessage.Read(number, address, 1, 2, flag),

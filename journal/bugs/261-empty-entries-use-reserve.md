@@ -1,0 +1,18 @@
+# 261. Empty entries use up the journals' reserve
+
+State: fixed
+
+A model tester (sites) found it on separate processes, as a gap in the fix of [bug 202](202-full-journals-stop-a-site.md).
+
+**How it showed.** A site of 64 partitions refused writes because its queue disks were nearly full. One storage node was killed. After 160 s the journals were completely full, and no log could be opened again.
+
+**Cause.** A leader's heartbeats for a silent standby were entries whatever the space, and so were the barriers of feeds. They lie behind unsent writes, and cannot be trimmed.
+The confirmation that replaces a read's barrier added no entry, but wrote the last one again: a block of 4 KiB, which the last segment cannot reclaim.
+
+**Fix.** While space is low, every barrier is a confirmation. A queue node answers a repeated entry from its index, after the check of the fence, and writes nothing.
+
+**Cost.** While space is low, a standby that is cut from its idle leader sees no heartbeat in the log, and replaces that leader.
+
+**Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. `lineal status` names every queue disk with less than 2 GiB free.
+
+**Tests.** `QueueSpaceScenarioTest.appendsNoHeartbeatsWhileSpaceIsLow` and `LedgerStoreTest.acknowledgesARepeatedEntryWithoutAWriteUntilItIsFenced`.
