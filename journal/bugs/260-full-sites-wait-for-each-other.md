@@ -16,7 +16,7 @@ The site with the largest disks then has room for the backlogs of all, so it can
 Two other ways were rejected on paper. Trimming what only this site has checkpointed would end the deadlock, but acknowledged writes would no longer be in any queue. Importing from one origin only frees as much as it takes,
 so any waste adds up, as it did with two sites.
 
-**Result.** Both scripts failed before. Three sites now recovered 9 s after the heal, and two sites 4 s.
+**Result.** In one run of each, two sites recovered 4 s after the heal, three sites 9 s, and five 13 s.
 
 **Cost.** A site that is cut off refuses writes earlier if its queue disks hold less than `queue.max_size` for each site. The disks of `docs/sizing.md` hold more. `queue_ledger_protocol` 2 has the capacity.
 

@@ -11,6 +11,8 @@ The confirmation that replaces a read's barrier added no entry, but wrote the la
 
 **Fix.** While space is low, every barrier is a confirmation. A queue node answers a repeated entry from its index, after the check of the fence, and writes nothing.
 
+**Result.** With [bug 260](260-full-sites-wait-for-each-other.md) fixed, writes are refused sooner, so a file took the disks' remaining space. The journals took their last write within 30 s, and the site recovered after 260 s of the outage. A feed was not run.
+
 **Cost.** While space is low, a standby that is cut from its idle leader sees no heartbeat in the log, and replaces that leader.
 
 **Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. `lineal status` names every queue disk with less than 2 GiB free.
