@@ -11,6 +11,8 @@ The new site itself still serves meanwhile: it is as current as the others, and 
 
 **Cost.** The command waits for the end of such a cut.
 
+A later model tester saw by reading that a cut-off site was still skipped if one of its partitions was `LOST` or `REBUILDING`. One partition that may have writes now suffices (`SiteChangeProgressTest.newSiteWaitsForASiteOfWhichOnlyOnePartitionIsLost`).
+
 **Test.** `SiteCommandFaultTest.checkPrefixRemovalDuringCut` runs the command during its cut.
 
 **A site that had restarted.** A model tester (site recovery) showed that the first fix skipped a cut-off site that was `UNCONFIRMED`. The command now waits for it too, and for one without a leader.

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,11 +172,17 @@ public record SiteReport(
             : "");
   }
 
-  /** Returns true if every partition has joined, or may have and has since been restarted. */
+  /**
+   * Returns true if the site is a full member, and a partition has joined, or may have and has
+   * since been restarted. Other partitions may need a rebuild.
+   */
   boolean mayHaveWrites() {
-    return partitions.stream()
-        .map(PartitionReport::state)
-        .allMatch(
-            state -> state.hasJoined() || state == State.UNCONFIRMED || state == State.LEADERLESS);
+    return Stream.of(State.JOINING, State.COPYING, State.RETIRED, State.REMOVED)
+            .noneMatch(this::hasPartitionIn)
+        && partitions.stream()
+            .map(PartitionReport::state)
+            .anyMatch(
+                state ->
+                    state.hasJoined() || state == State.UNCONFIRMED || state == State.LEADERLESS);
   }
 }

@@ -43,6 +43,18 @@ class SiteChangeProgressTest {
   }
 
   @Test
+  void newSiteWaitsForASiteOfWhichOnlyOnePartitionIsLost() {
+    PartitionReport serving = createPartition(0, State.SERVING, WITHOUT_NORTH);
+
+    assertThat(List.of(State.values()))
+        .filteredOn(
+            state ->
+                createReport(serving, createPartition(1, state, WITHOUT_NORTH)).mayHaveWrites())
+        .contains(State.LOST, State.REBUILDING)
+        .doesNotContain(State.JOINING, State.COPYING, State.RETIRED, State.REMOVED);
+  }
+
+  @Test
   void takeoverWaitsForAServingSiteButNotForACopyingOne() {
     SiteReport west = createReport(createTakenOver(0, State.SERVING, Step.ADOPTING));
 

@@ -218,6 +218,7 @@ public final class PlacementService {
     int coordinator = view.health().findCoordinator().orElse(SiteView.NO_LEADER);
     if (roundCount % ROUNDS_PER_REPORT == 0) {
       List<ReplicaReport> reports = collectReports();
+      registerNextSite(placement, reports);
       reportLoads(coordinator, reports);
       if (coordinator == self.id()) {
         sendQueueNodes(view, queueNodes);
@@ -228,6 +229,22 @@ public final class PlacementService {
     }
     if (coordinator == self.id()) {
       rebalanceReplicas(view);
+    }
+  }
+
+  /**
+   * Registers a configured site that the logs list as active, but that a placement from earlier
+   * copies of the disks lacks. It skips no ID, because that could then never be registered.
+   */
+  private void registerNextSite(Placement placement, List<ReplicaReport> reports)
+      throws IOException {
+    int id = placement.siteNames().size();
+    if (SiteNames.hasSite(config.getSiteNames(), id)
+        && reports.stream()
+            .anyMatch(report -> report.status().siteCondition().activeSites().contains(id))) {
+      String name = config.getSite(id).name();
+      LOG.warn("The site {} is active, but the placement lacked it; registering it", name);
+      var _ = stored.update(current -> current.addSite(id, name));
     }
   }
 
