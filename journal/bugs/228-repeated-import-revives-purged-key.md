@@ -17,6 +17,9 @@ Later, a file that was imported whole has nothing to insert, because each key ex
 | Refusing every late repeat | It would break a deployment that imports the same seed file each time |
 | A feed position in the receipt, which tells exactly whether a purge has passed it | It needs the `read` right, and a site that is catching up may not start a feed |
 
+A model tester of that fix forgot `--key-column` in one late repeat. That failed, but had replaced the receipt, and the next run revived the key. The time now stays while the contents do, and nothing is written before the header is accepted.
+The tester also showed that `/dev/stdin` failed for an unlinked file, which now just has no receipt; only the tester's script checks that.
+
 **What stays.** Standard input, a file that was changed or copied, and one in a read-only directory have no receipt. A key that was deleted before the first import can be purged before the receipt is old enough.
 In each case the cluster gets the same request, in the same state, as for a key that never existed, and must insert that one. Only a trace of the key could separate them, and erasure (E7) forbids that.
 

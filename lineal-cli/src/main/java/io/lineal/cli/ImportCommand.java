@@ -84,6 +84,8 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
           "Also replace the records of an earlier import that no client has written since.")
   private boolean overwrite;
 
+  private boolean hasReceipt;
+
   @Override
   int runWith(LinealClient client) throws IOException {
     SiteAdmin admin = new SiteAdmin(client, Limits.MAX_TIMEOUT, _ -> {});
@@ -94,13 +96,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
             .toList();
     int defaultSite = selectDefaultSite(client, unavailableSites);
     ImportReceipt receipt =
-        isStandardStream() || !Files.isRegularFile(Path.of(fileName))
+        isStandardStream()
             ? null
             : ImportReceipt.read(Path.of(fileName), keyColumn, client.awaitClusterId());
     if (receipt != null && receipt.isOlderThan(admin.fetchTombstoneRetention())) {
       return skipLateRepeat(receipt);
     }
-    boolean hasReceipt = receipt != null && writeReceipt(receipt);
     BulkImporter importer =
         new BulkImporter(
             client,
@@ -110,7 +111,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     boolean complete;
     try (InputStream input =
         isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {
-      complete = importInput(importer, input);
+      complete = importInput(importer, input, receipt);
     }
     BulkImporter.Progress progress = importer.getProgress();
     printResult(progress, List.of(complete ? formatCounts(progress) : formatProgress(progress)));
@@ -173,9 +174,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     return unavailableSites.contains(site) ? WriteRequest.AUTOMATIC_MASTER : site;
   }
 
-  private boolean importInput(BulkImporter importer, InputStream input) {
+  private boolean importInput(
+      BulkImporter importer, InputStream input, @Nullable ImportReceipt receipt) {
     try {
-      importer.importRows(createReader(input));
+      RowReader reader = createReader(input);
+      hasReceipt = receipt != null && writeReceipt(receipt);
+      importer.importRows(reader);
       return true;
     } catch (IOException e) {
       printMessage("lineal: " + fileName + ": " + escapeText(String.valueOf(e.getMessage())));

@@ -6,6 +6,7 @@ import io.lineal.admin.Json;
 import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,21 +42,34 @@ final class ImportReceipt {
     this.contents = contents;
   }
 
-  /** Returns the receipt for the current contents of {@code file}, or a new one that starts now. */
-  static ImportReceipt read(Path file, String keyColumn, long clusterId) throws IOException {
-    Path realFile = file.toRealPath();
+  /**
+   * Returns the receipt for the current contents of {@code file}, or a new one that starts now.
+   * Returns null for a pipe, or a file without a directory.
+   */
+  static @Nullable ImportReceipt read(Path file, String keyColumn, long clusterId)
+      throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return null;
+    }
+    Path realFile;
+    try {
+      realFile = file.toRealPath();
+    } catch (NoSuchFileException _) {
+      return null; // The file is open, but unlinked, as for a shell's here-document.
+    }
     Path path =
         realFile.resolveSibling(
             String.format(Locale.ROOT, ".%s.import-%016x", realFile.getFileName(), clusterId));
     String sha256 = MoreFiles.asByteSource(realFile).hash(Hashing.sha256()).toString();
-    if (Files.exists(path)) {
-      Contents earlier = readContents(path);
-      if (sha256.equals(earlier.sha256()) && keyColumn.equalsIgnoreCase(earlier.keyColumn())) {
-        return new ImportReceipt(path, earlier);
-      }
+    Contents earlier = Files.exists(path) ? readContents(path) : null;
+    if (earlier == null || !sha256.equals(earlier.sha256())) {
+      return new ImportReceipt(
+          path, new Contents(FORMAT_VERSION, sha256, keyColumn, System.currentTimeMillis(), null));
     }
+    Long rowCount = keyColumn.equalsIgnoreCase(earlier.keyColumn()) ? earlier.rowCount() : null;
     return new ImportReceipt(
-        path, new Contents(FORMAT_VERSION, sha256, keyColumn, System.currentTimeMillis(), null));
+        path,
+        new Contents(FORMAT_VERSION, sha256, keyColumn, earlier.startEpochMillis(), rowCount));
   }
 
   private static Contents readContents(Path path) throws IOException {

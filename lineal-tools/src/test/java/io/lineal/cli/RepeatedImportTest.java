@@ -47,6 +47,8 @@ final class RepeatedImportTest {
           .ignoreExceptions()
           .until(() -> KEYS.stream().allMatch(key -> client.get(key).getVersion() == 0));
 
+      runCommand(cluster, "import", complete, "--key-column", "id")
+          .assertFailure(1, "complete.csv");
       assertThat(runCommand(cluster, "import", complete).assertSuccess().output())
           .contains("0 imported, 1 skipped");
       runCommand(cluster, "import", complete, "--overwrite").assertFailure(1, "could revive");

@@ -1,7 +1,7 @@
 package io.lineal.transfer;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.LinealClient;
@@ -95,6 +95,7 @@ public final class BulkExporter {
         || formatter.isHeaderWithoutExpiry(readCheckpoint(checkpointFile, partialFile).header())) {
       byte[] header = formatter.formatHeader();
       Files.deleteIfExists(checkpointFile);
+      DurableFiles.sync(requireNonNull(checkpointFile.toAbsolutePath().getParent()));
       replaceFile(partialFile, header);
       writeCheckpoint(checkpointFile, header.length, ScanPosition.atSlot(0));
     }
@@ -193,10 +194,6 @@ public final class BulkExporter {
   /** Writes atomically. A temporary file is readable by its owner only, as user data should be. */
   private static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "lineal-", null);
-    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
-      Channels.newOutputStream(channel).write(content);
-      channel.force(false);
-    }
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    DurableFiles.move(Files.write(temporaryFile, content), file);
   }
 }

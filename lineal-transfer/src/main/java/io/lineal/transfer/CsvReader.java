@@ -86,13 +86,21 @@ public final class CsvReader implements RowReader {
     String text = prefix.startsWith(TextInput.BYTE_ORDER_MARK) ? prefix.substring(1) : prefix;
     CsvDialect dialect = CsvDialect.detect(text, keyColumn, delimiter, quotes);
     String rows = CsvDialect.SEPARATOR_LINE.matcher(text).replaceFirst("");
-    new CsvReader(new StringReader(rows), dialect, keyColumn).checkQuotesOfPrefix();
+    String wholeLines = prefixBytes.length < PREFIX_BYTES ? rows : removeLastLine(rows);
+    new CsvReader(new StringReader(wholeLines), dialect, keyColumn).checkQuotesOfPrefix();
 
     Reader reader =
         TextInput.createReader(
             new SequenceInputStream(new ByteArrayInputStream(prefixBytes), input), charset);
     var _ = reader.skip(prefix.length() - rows.length());
     return new CsvReader(reader, dialect, keyColumn);
+  }
+
+  /** A line that the prefix cuts can look like another one. The header is always kept. */
+  private static String removeLastLine(String rows) {
+    String earlierLines =
+        rows.substring(0, Math.max(rows.lastIndexOf('\n'), rows.lastIndexOf('\r')) + 1);
+    return earlierLines.isBlank() ? rows : earlierLines;
   }
 
   @Override
@@ -176,12 +184,14 @@ public final class CsvReader implements RowReader {
   }
 
   private void checkNotOtherHeader(List<String> cells) throws IOException {
-    if (repeatedHeaders.isDifferentHeader(cells)) {
+    boolean isRecord = isExact(cells) && !RepeatedHeaders.hasName(cells, Row.ENCODING);
+    if (!isRecord && repeatedHeaders.isDifferentHeader(cells)) {
       throw new IOException(
           String.format(
               Locale.ROOT,
-              "line %d: the row is a header whose columns differ from the first one's; import the rows from here on as a separate file",
-              getLineNumber()));
+              "line %d: the row is a header whose columns differ from the first one's; import the rows from here on as a separate file, or give the row the %s 'text' if it is a record",
+              getLineNumber(),
+              Row.ENCODING));
     }
   }
 

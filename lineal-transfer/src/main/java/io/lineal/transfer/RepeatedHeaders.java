@@ -13,8 +13,8 @@ record RepeatedHeaders(List<String> header, String keyColumn) {
   }
 
   /**
-   * Returns true if {@code cells} are a header with other columns, or another order: they have the
-   * key's name and most of the others, and a name where a row has its key.
+   * Returns true if {@code cells} are a header with other columns, or another order. Their key is
+   * the key's name, or else another name, and they have the key's name and most of the others.
    */
   boolean isDifferentHeader(List<String> cells) {
     int keyIndex =
@@ -22,14 +22,17 @@ record RepeatedHeaders(List<String> header, String keyColumn) {
             .filter(index -> isName(header.get(index), keyColumn))
             .findFirst()
             .orElseThrow();
-    return cells.size() == header.size()
-        && header.stream().anyMatch(name -> isName(cells.get(keyIndex), name))
-        && hasName(cells, keyColumn)
-        && 2 * header.stream().filter(name -> hasName(cells, name)).count() > header.size()
-        && !isSameHeader(cells);
+    if (cells.size() != header.size() || isSameHeader(cells)) {
+      return false;
+    }
+    String key = cells.get(keyIndex);
+    return isName(key, keyColumn)
+        || (header.stream().anyMatch(name -> isName(key, name))
+            && hasName(cells, keyColumn)
+            && 2 * header.stream().filter(name -> hasName(cells, name)).count() > header.size());
   }
 
-  private static boolean hasName(List<String> cells, String name) {
+  static boolean hasName(List<String> cells, String name) {
     return !name.isEmpty() && cells.stream().anyMatch(cell -> isName(cell, name));
   }
 

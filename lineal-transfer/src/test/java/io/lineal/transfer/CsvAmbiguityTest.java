@@ -20,7 +20,8 @@ class CsvAmbiguityTest {
   private static final String FIRST_PART = "key,email,hash\nuser:1,ada@example.com,1\n";
 
   @ParameterizedTest
-  @ValueSource(strings = {"key,hash,email", "Email,KEY,hash", "\uFEFFkey,email,name"})
+  @ValueSource(
+      strings = {"key,hash,email", "Email,KEY,hash", "\uFEFFkey,email,name", "key,mail,phone"})
   void stopsAtAHeaderWithOtherColumns(String header) throws IOException {
     CsvReader reader = openCsv(FIRST_PART + header + "\n", Quotes.AUTO);
     assertThat(reader.readRow()).isNotNull();
@@ -42,9 +43,20 @@ class CsvAmbiguityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"column:5,key,email", "key,a@example.com,1", "email,email,1"})
+  @ValueSource(strings = {"column:5,key,email", "email,email,1"})
   void readsARowWhoseValuesAreColumnNames(String row) throws IOException {
     assertThat(openCsv("key,email,hash\n" + row + "\n", Quotes.AUTO).readRow()).isNotNull();
+  }
+
+  @Test
+  void readsAnExportedRecordThatLooksLikeAHeader() throws IOException {
+    CsvReader reader =
+        openCsv(
+            "key,master_site,lineal_encoding,a,b\nkey,west,,b,a\nkey,master_site,lineal_encoding,b,a\n",
+            Quotes.AUTO);
+
+    assertThat(requireNonNull(reader.readRow()).fields()).isEqualTo(Map.of("a", "b", "b", "a"));
+    assertThatIOException().isThrownBy(reader::readRow).withMessageContaining("line 3");
   }
 
   @Test
@@ -79,6 +91,19 @@ class CsvAmbiguityTest {
   void readsANullMarkerThatIsMeantAsText(String text) throws IOException {
     assertThat(requireNonNull(openCsv(text, Quotes.AUTO).readRow()).fields())
         .isEqualTo(Map.of("token", "\\N"));
+  }
+
+  /** The first 64 KiB are checked in advance, and can end anywhere in a row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\\Name", "\"ab\"\"c\""})
+  void readsACellAtTheEndOfThePrefix(String cell) throws IOException {
+    for (int padding = 65_510; padding < 65_530; padding++) {
+      CsvReader reader =
+          openCsv("key\ta\n1\t" + "x".repeat(padding) + "\n2\t" + cell + "\n", Quotes.AUTO);
+
+      assertThat(reader.readRow()).isNotNull();
+      assertThat(requireNonNull(reader.readRow()).key()).isEqualTo("2");
+    }
   }
 
   private static CsvReader openCsv(String text, Quotes quotes) throws IOException {
