@@ -6,7 +6,7 @@ The journal and the manual list these cases.
 
 | Case | State |
 | --- | --- |
-| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Open. `WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused` is expected to fail. It covers forwarded writes, not those that expire in a client's connection |
+| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Open for writes that expire in a client's connection; no test, and no fix attempted |
 | A lost insert stays on the disk ([tombstone purge](../tombstone-purge.md)) | Fixed as [bug 195](195-lost-insert-stays-on-disk.md) |
 | The log exceeds `queue.max_size` during a takeover | Partly fixed as [bug 196](196-takeover-exceeds-log-limit.md) |
 | Whether a collapsed cluster recovers | Not checked |
@@ -16,4 +16,18 @@ The journal and the manual list these cases.
 A site forwards 4,000 writes in 0.7 s to a master that takes 200 a second. 1,806 succeeded, 1,412 were refused, and 782 had an unknown outcome. Of a burst of 2,500 none was refused, so the limiter (O7) starts too late. The test has a smaller burst at a slower master.
 
 That burst ends within 0.4 s, before any probe can have measured the master's rate, and the same burst must be admitted whole at a fast master (`OverloadScenarioTest`). An earlier refusal therefore cannot work.
-The sender would have to hold requests back behind a window from the start, which limits every healthy link too. That was not built. An unknown outcome is never a wrong answer.
+
+**Fix.** The sender holds new writes back once 256 requests are unread at the master. That window grows with the rate at which the probes return. If they are late instead, O7 refuses the held writes, which have not been sent.
+These are simulated bursts of 0.2 s:
+
+| Writes | Master's rate | Timeout | Before: done, refused, unknown | After |
+| --- | --- | --- | --- | --- |
+| 600 | 50/s | 9 s | 444, 0, 156 | 256, 344, 0 |
+| 600 | 50/s | 2 s | 95, 0, 505 | 95, 344, 161 |
+| 4,000 | 200/s | 2 s | 377, 0, 3,623 | 256, 3,744, 0 |
+| 4,000 | 1,000/s | 2 s | 1,964, 0, 2,036 | 1,200, 2,800, 0 |
+| 4,000 | 100,000/s | 2 s | All done in 308 ms | All done in 415 ms |
+
+A master that cannot take 256 requests within their timeout still gives unknown outcomes. I did not run an overload on real processes.
+
+**Cost.** A large burst on an idle link takes further round trips, and some refused writes would have succeeded. Two imports of 150,000 rows into three sites took 8.9 and 6.7 s, against 6.4 and 5.5 s before, at a load average of about 75.

@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** O7: site 1 forwards more writes in one burst than site 0 can take within their timeout. */
 class WriteBurstScenarioTest extends ScriptedScenario {
@@ -27,9 +26,6 @@ class WriteBurstScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 95: overload gives unknown outcomes instead of refusals",
-      withExceptions = AssertionError.class)
   void writesBeyondTheCapacityAreRefused() {
     Map<Status, Integer> countsByStatus = new EnumMap<>(Status.class);
 

@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  *
  * <p>Probes travel in order with the requests and replies, and statuses on another connection. The
  * difference of their round trips is therefore the queue's delay, whatever the network, a commit or
- * a pause takes. There is no limit until that delay is excessive, so a short burst is admitted
+ * a pause takes. Nothing is refused until that delay is excessive, so a short burst is admitted
  * whole.
  */
 final class ForwardLimiter {
@@ -23,6 +23,7 @@ final class ForwardLimiter {
   private static final long MAX_QUEUE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long LIMIT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STALL_NANOS = Duration.ofMillis(400).toNanos();
+  private static final int WRITE_WINDOW_GAIN = 4;
   private static final double RATE_SMOOTHING = 0.2;
 
   private record Probe(long requestCount, long sentNanos) {}
@@ -68,6 +69,16 @@ final class ForwardLimiter {
   /** Returns false if a new request must be refused. */
   boolean hasCapacity(long nowNanos) {
     return !isLimited(nowNanos) || sentCount - drainedCount < windowCount;
+  }
+
+  /**
+   * Returns false if a new write must wait here, where it can still be refused. A burst would
+   * otherwise be sent whole before any probe has measured the master's rate. The limit is twice the
+   * minimum window at first, and then grows with the rate at which the queue drains.
+   */
+  boolean maySendWrite() {
+    return sentCount - drainedCount
+        < 2L * MIN_WINDOW_COUNT + WRITE_WINDOW_GAIN * Math.max(windowCount - MIN_WINDOW_COUNT, 0);
   }
 
   private boolean isLimited(long nowNanos) {

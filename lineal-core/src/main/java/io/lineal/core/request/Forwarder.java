@@ -165,6 +165,11 @@ final class Forwarder {
       calls.fail(call, Status.OVERLOADED);
       return;
     }
+    if (attempt.site == Call.NO_SITE
+        && call.request instanceof WriteRequest
+        && !limiter.maySendWrite()) {
+      return; // The next tick tries again.
+    }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {
         calls.fail(call, Status.OVERLOADED);
