@@ -2,11 +2,14 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.partition.ExpiryClock;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +66,45 @@ class WrongClockScenarioTest extends ScriptedScenario {
     assertThat(cluster.getLog(0).getRetainedEntries())
         .filteredOn(entry -> LogEntry.parse(entry).readChanges().hasNext())
         .hasSize(20);
+  }
+
+  @Test
+  void timeToLiveIgnoresTheWrongClocksOfACutOffSiteInARollingRestart() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.getNodes(0).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    var _ = cluster.network.isolateSite(0);
+    for (Node node : cluster.getNodes(0).reversed()) {
+      node.stop(node::start);
+      environment.loop.runFor(10 * SECOND);
+    }
+    Node leader = cluster.selectLeader(0);
+    Node standby =
+        cluster.getNodes(0).stream().filter(node -> node != leader).findAny().orElseThrow();
+
+    standby.crash();
+    standby.start();
+    for (int index = 0; index < 100; index++) {
+      writeExpiring(leader);
+      environment.loop.runFor(20 * MILLISECOND);
+      assertThat(RecordFormat.getExpiryMillis(requireNonNull(leader.getDisk().getValue(KEY)), 0))
+          .isLessThan(environment.getTrueMillis() + Duration.ofMinutes(2).toMillis());
+    }
+  }
+
+  private void writeExpiring(Node leader) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            KEY,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            Operation.REPLACE,
+            encodeField("user"),
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            WriteRequest.AUTOMATIC_MASTER,
+            ExpiryChange.after(Duration.ofMinutes(1)));
+    cluster.replyChecker.submitWrite(leader, cluster.timelines.registerWrite(request), _ -> {});
   }
 
   @Test

@@ -164,7 +164,7 @@ public final class ExpiryClock {
     }
     long uptimeMillis = getUptimeMillis();
     peers.addReading(isLocal, peer, reading, uptimeMillis);
-    peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis, hasOtherSites);
+    peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis);
     addStoredLimit(reading.deletionLimitMillis());
     peers.findConfirmedOffset().ifPresent(offset -> followPeer(uptimeMillis + offset));
   }
@@ -280,6 +280,12 @@ public final class ExpiryClock {
 
   /** Of two medians, a confirmed clock takes the time so far, and another {@code boundMillis}. */
   private long computeMedian(long boundMillis) {
+    if (confirmed && hasOtherSites && !peers.hasReadOtherSite()) {
+      // After a start during a cut, only the adopted time has the other sites' votes in it. The
+      // wall clocks of this site may all be wrong.
+      long wallMillis = scheduler.getExpiryWallMillis();
+      return PeerClocks.isNear(wallMillis, getSlewedMillis()) ? wallMillis : getSlewedMillis();
+    }
     return peers.computeMedian(
         confirmed ? getSlewedMillis() : boundMillis,
         scheduler.getExpiryWallMillis(),

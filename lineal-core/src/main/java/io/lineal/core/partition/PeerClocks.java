@@ -29,13 +29,6 @@ final class PeerClocks {
     long getWallOffset() {
       return reading.wallMillis() - uptimeMillis;
     }
-
-    /** The peer's confirmed clock passes on the votes of the sites that it has reached. */
-    long getInheritedOffset() {
-      return reading.confirmedMillis() == ClockReading.UNKNOWN
-          ? getWallOffset()
-          : reading.confirmedMillis() - uptimeMillis;
-    }
   }
 
   /** {@code peer} is a node of this replica's site if {@code isLocal}, and otherwise a site. */
@@ -57,20 +50,8 @@ final class PeerClocks {
     offsets = new long[0];
   }
 
-  /**
-   * Beside another site, a local peer votes only if it contradicts {@code ownOffset}. After a start
-   * during a cut, it votes with its confirmed clock, because the site's wall clocks may all be
-   * wrong.
-   */
-  void selectVotes(long ownOffset, boolean hasOtherSites) {
-    if (hasOtherSites && !hasReadOtherSite) {
-      offsets =
-          samplesByLocalNode.values().stream()
-              .mapToLong(Sample::getInheritedOffset)
-              .sorted()
-              .toArray();
-      return;
-    }
+  /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */
+  void selectVotes(long ownOffset) {
     offsets =
         LongStream.concat(
                 listWallOffsets(samplesByOtherSite),
@@ -78,6 +59,10 @@ final class PeerClocks {
                     .filter(offset -> samplesByOtherSite.isEmpty() || !isNear(offset, ownOffset)))
             .sorted()
             .toArray();
+  }
+
+  boolean hasReadOtherSite() {
+    return hasReadOtherSite;
   }
 
   int getPeerCount() {
