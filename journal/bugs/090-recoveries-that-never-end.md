@@ -11,10 +11,11 @@ Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). None
 | A lone site cannot drop two added sites that are lost | Fixed. `StalledRecoveryScenarioTest.loneSiteDropsTwoAddedSitesThatAreLost` and `loneSiteAddsTwoSitesThatAreOrderedAtOnce` |
 | By reference, a cluster's last site stays incomplete | Fixed. `StalledRecoveryScenarioTest.loneSiteThatHasLostTheImportsOfRemovedSitesBecomesReadable` |
 | By reference, a site on old disks stays `EXPORTING`, because all other sites have lost its imports | Open for logs of earlier releases. `StalledRecoveryScenarioTest.rebuildFromOldDisksEndsIfAllOtherSitesHaveLostTheirImports` is expected to fail |
+| By reference, a takeover ends, but the survivors stay incomplete, because all have lost imports of a removed site | Open for logs of earlier releases. Forced seed 9210008 showed it once, and a rebuild would give those imports up (B11). No test, and no fix attempted |
 | Forced seed 8201985 never ends | Not reproduced: a seed names the same run only at one commit |
 
-No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open row therefore needs a log that an earlier release wrote by reference, and that is still untrimmed when the storage disks of every site are lost. I attempted no fix for it.
-The other sites cannot import the log's end without its trimmed start, so ending the wait would give up writes that only this log has.
+No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open rows therefore need a log that an earlier release wrote by reference, and that is still untrimmed when the storage disks of every site are lost. I attempted no fix for them.
+In the first, the other sites cannot import the log's end without its trimmed start, so ending the wait would give up writes that only this log has.
 
 ## Two added sites
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
@@ -234,6 +235,21 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     assertThat(replies.getFirst().status()).isEqualTo(Status.UNREACHABLE);
     assertThat(cluster.selectLeader(0).getDisk().getValue(KEY))
         .isEqualTo(cluster.selectLeader(2).getDisk().getValue(KEY));
+  }
+
+  @Test
+  void replicasOfASiteThatWasTakenOverDoNotCountTowardsTheMajority() {
+    var _ = cluster.network.isolateSite(2);
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(0, SiteSet.EMPTY.with(2));
+    environment.loop.runFor(30 * SECOND);
+    withdraw.run();
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+
+    awaitVersion(update(0, KEY, "theme"));
+
+    assertThat(
+            new String(requireNonNull(cluster.selectLeader(0).getDisk().getValue(KEY)), ISO_8859_1))
+        .doesNotContain("valve");
   }
 
   @Test

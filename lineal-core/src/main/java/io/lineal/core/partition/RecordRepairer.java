@@ -103,15 +103,6 @@ public final class RecordRepairer {
         });
   }
 
-  public void requestFromAllPeers(Key key) {
-    listPeers().forEach(node -> runtime.send(node, new RepairRequest(key)));
-  }
-
-  /** Returns true if {@code replicaCount} is more than half of the replicas at all sites. */
-  public boolean isMajority(long replicaCount) {
-    return 2 * replicaCount > listPeers().size() + 1;
-  }
-
   /** C9: stores {@code record}, which a majority has for the cached record's mutation. */
   public void replaceAlteredRecord(Key key, byte[] record) {
     LOGGER.error(

@@ -7,6 +7,7 @@ import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.DigestReply;
 import io.lineal.core.message.Message.DigestRequest;
 import io.lineal.core.message.Message.RepairReply;
+import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,6 +202,9 @@ final class RecordChecker {
 
   void handleRepairReply(int node, RepairReply reply) {
     Key key = reply.key();
+    if (!checks.containsKey(key) || !listPeers().contains(node)) {
+      return;
+    }
     RecordDigest other = RecordDigest.of(reply.record());
     loadDigest(
         key,
@@ -209,8 +214,7 @@ final class RecordChecker {
           // A pending version in the overlay was derived from the altered record.
           if (check != null
               && own.isSameMutation(other)
-              && repairer.isMajority(
-                  check.conflictsByNode.values().stream().filter(other::matches).count())
+              && isMajority(check.conflictsByNode.values().stream().filter(other::matches).count())
               && overlay.findRecord(key) == null) {
             repairer.replaceAlteredRecord(key, reply.record());
             finishCheck(check, Outcome.DECIDED);
@@ -226,8 +230,7 @@ final class RecordChecker {
     if (own.matches(other) || check.requestedDigest.matches(other)) {
       if (!check.isDisputed()) {
         finishCheck(check, Outcome.MATCHED);
-      } else if (check.agreeingNodes.add(node)
-          && repairer.isMajority(check.agreeingNodes.size() + 1L)) {
+      } else if (check.agreeingNodes.add(node) && isMajority(check.agreeingNodes.size() + 1L)) {
         finishCheck(check, Outcome.DECIDED);
       }
       return;
@@ -264,13 +267,26 @@ final class RecordChecker {
     check.requestedDigest = own;
     check.retryNanos = runtime.getNanos() + RETRY_NANOS;
     if (check.isDisputed()) {
-      repairer.requestFromAllPeers(check.key);
+      listPeers().forEach(node -> runtime.send(node, new RepairRequest(check.key)));
       return;
     }
     Integer node = selectPeer(own, check.mayAskOtherSite);
     if (node != null) {
       runtime.send(node, new DigestRequest(epoch, replica.state().getPosition(), check.key));
     }
+  }
+
+  /** Returns true if {@code replicaCount} is more than half of the replicas at the active sites. */
+  private boolean isMajority(long replicaCount) {
+    return 2 * replicaCount > listPeers().size() + 1;
+  }
+
+  private List<Integer> listPeers() {
+    return Stream.concat(
+            Stream.of(runtime.getSite()), replication.getSites().stream().map(RemoteSite::getSite))
+        .flatMap(site -> runtime.transport().getReplicaNodes(site).stream())
+        .filter(node -> node != runtime.settings().node())
+        .toList();
   }
 
   private @Nullable Integer selectPeer(RecordDigest own, boolean mayAskOtherSite) {
