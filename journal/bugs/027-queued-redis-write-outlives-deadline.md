@@ -45,7 +45,7 @@ These were considered, and none was built:
 - A table at each master of when each key was last named by any write, with or without effect. That is safe, but it costs memory for every write of the whole wait, and needs a new condition in the protocols,
   and rules for failovers and moves. A `LATEST` read after a timeout would also no longer settle a write's outcome.
 
-So the refusals stay, except for [writes that set the same fields again](276-pipeline-to-one-key-is-refused.md). They are definite, and the refused writes can be sent again.
+So the refusals stay, and [an attempt for writes to one key](276-pipeline-to-one-key-is-refused.md) was undone. They are definite, and the refused writes can be sent again.
 
 ## Test
 

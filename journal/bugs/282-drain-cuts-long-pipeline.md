@@ -2,9 +2,10 @@
 
 State: fixed
 
-A model tester of the clients suspected it from reading the fix of [bug 35](035-restart-cuts-busy-redis-connection.md). [Bug 276](276-pipeline-to-one-key-is-refused.md) had made such pipelines more common.
+A model tester of the clients suspected it from reading the fix of [bug 35](035-restart-cuts-busy-redis-connection.md).
 
 **How it showed.** A pipeline of 11,001 `INCR`s reached the standalone port of a node that was stopping. The connection ended after 2,739 replies, 1,716 of them to applied writes. With the fix, all were answered.
+Both builds had [an attempt that was later undone](276-pipeline-to-one-key-is-refused.md), which let writes outlast 2 s. Without it, the case needs a long pipeline of reads, or a client that reads its replies late.
 
 **Cause.** After 4 s, a draining node dropped the commands that had not started, and ended the connection. That is safe for a client that resends only unanswered commands. redis-py and go-redis resend the whole pipeline.
 

@@ -28,7 +28,6 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
@@ -60,11 +59,6 @@ public final class InMemorySite implements LinealClient {
 
   public void failNextWrite(LinealException failure) {
     holdNextWrite().completeExceptionally(failure);
-  }
-
-  /** Applies the update of another client, which passes the writes that are held. */
-  public void applyUngatedUpdate(String key, Map<String, String> fields) {
-    applyWrite(Write.update(fields).toRequest(0, Key.of(key), 0, 0));
   }
 
   /** Makes the results of all later reads of the client wait for the returned future. */

@@ -58,7 +58,7 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
     return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
-        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos, null, null));
+        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos, null));
   }
 
   private void countRecordRequests(ReceivedRequest message) {

@@ -72,12 +72,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private final Queue<Exchange> running = new ArrayDeque<>();
   private long startedCount;
   private volatile long lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
-  private volatile long lastWriteTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
   private boolean draining;
   private long drainStartNanos;
   private boolean refusesRequests;
-  private boolean suspended;
   private boolean closed;
   private boolean advanceScheduled;
   private @Nullable EventLoop nextEventLoop;
@@ -156,20 +154,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return arrival.receivedNanos() - lastReadTimeoutNanos < 0
         ? arrival.earliestNanos()
         : DeadlineClock.SYSTEM.getNanos();
-  }
-
-  /** Notes that a write has timed out. Thread-safe. */
-  protected final void recordWriteTimeout() {
-    lastWriteTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
-  }
-
-  /**
-   * Returns false if a write that starts now must end within its timeout, even where a longer one
-   * is safe. It would delay a drain, or let other writes time out, or keep them in their sender's
-   * buffer, where their wait does not count.
-   */
-  protected final boolean mayExtendWriteTimeout(Arrival arrival) {
-    return !draining && !suspended && arrival.receivedNanos() - lastWriteTimeoutNanos > 0;
   }
 
   /** Returns the requests whose replies are unsent, in order. */
@@ -343,7 +327,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void setReading(ChannelHandlerContext context, boolean reading) {
-    suspended = !reading;
     guard.getArrivals().setSuspended(!reading);
     context.channel().config().setAutoRead(reading);
   }

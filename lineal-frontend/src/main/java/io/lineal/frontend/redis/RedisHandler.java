@@ -13,7 +13,6 @@ import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.SharedRead;
-import io.lineal.frontend.service.WriteChain;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
@@ -79,9 +78,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   /** By key, the read of the commands at the end of its queue, while none of them has started. */
   private final Map<Key, SharedRead> unstartedReads = new HashMap<>();
-
-  /** By key, the chain of the writes that have waited for an earlier command. */
-  private final Map<Key, WriteChain> writeChains = new HashMap<>();
 
   private final TransactionGuard transactionGuard = new TransactionGuard();
 
@@ -175,7 +171,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     }
     ReadOptions chosenOptions = state.getReadOptions();
     SharedRead sharedRead = findSharedRead(command, keys);
-    WriteChain writeChain = findWriteChain(command, keys);
     boolean followsShedCommand = writeGate.followsShedCommand(arrival);
     return queue.submit(
         keys,
@@ -188,13 +183,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
           long readStartNanos =
               command.write() ? arrival.earliestNanos() : getReadStartNanos(arrival);
           Caller caller =
-              new Caller(
-                  policy,
-                  results,
-                  arrival.earliestNanos(),
-                  readStartNanos,
-                  sharedRead,
-                  mayExtendWriteTimeout(arrival) ? writeChain : null);
+              new Caller(policy, results, arrival.earliestNanos(), readStartNanos, sharedRead);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
           Invocation call = new Invocation(words, keys, options, caller, state);
           return command.write() && followsShedCommand
@@ -210,16 +199,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     }
     keys.forEach(unstartedReads::remove);
     return null;
-  }
-
-  private @Nullable WriteChain findWriteChain(Command command, List<Key> keys) {
-    if (!command.write() || keys.size() != 1 || !queue.isBusy(keys.getFirst())) {
-      return null;
-    }
-    if (writeChains.size() > WINDOW_SIZE) {
-      writeChains.keySet().removeIf(key -> !queue.isBusy(key));
-    }
-    return writeChains.computeIfAbsent(keys.getFirst(), _ -> new WriteChain());
   }
 
   private static AccessPolicy authorizeCommand(Command command, Principal principal) {
@@ -260,13 +239,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   private Reply convertFailure(Command command, Throwable failure) {
-    if (LinealException.unwrap(failure) instanceof RefusedException refusal
+    if (!command.write()
+        && LinealException.unwrap(failure) instanceof RefusedException refusal
         && refusal.getStatus() == Status.DEADLINE_EXCEEDED) {
-      if (command.write()) {
-        recordWriteTimeout();
-      } else {
-        recordReadTimeout();
-      }
+      recordReadTimeout();
     }
     return Errors.toReply(failure);
   }
@@ -294,7 +270,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected void handleIdle() {
     writeGate.handleIdle();
-    writeChains.clear();
   }
 
   @Override

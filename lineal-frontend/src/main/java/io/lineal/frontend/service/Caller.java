@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
  * reads count.
  *
  * @param sharedRead null if the request shares its read with no other
- * @param writeChain null if no write of the request may outlive its timeout
  */
 public record Caller(
     AccessPolicy policy,
     ResultBudget results,
     long writeStartNanos,
     long readStartNanos,
-    @Nullable SharedRead sharedRead,
-    @Nullable WriteChain writeChain) {
+    @Nullable SharedRead sharedRead) {
   /** Returns the part of {@code record} that the caller may see, and charges for it. */
   VersionedRecord admitRecord(VersionedRecord record) {
     byte[] encoding = record.getEncoding();

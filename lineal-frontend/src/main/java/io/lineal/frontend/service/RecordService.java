@@ -3,8 +3,6 @@ package io.lineal.frontend.service;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.lineal.client.ConditionFailedException;
-import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.RefusedException;
@@ -25,12 +23,10 @@ import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
-import io.lineal.protocol.WriteRequest;
 import io.lineal.security.KeyScope;
 import io.lineal.security.Right;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +39,6 @@ public final class RecordService {
    * charged only for the wait beyond the difference, or it would always have expired.
    */
   private static final long MIN_ARRIVAL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** With less of its timeout left, a write takes the condition of its {@link WriteChain}. */
-  private static final long MIN_UNCHAINED_TIMEOUT_NANOS = Limits.DEFAULT_TIMEOUT.toNanos() / 2;
 
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
 
@@ -138,62 +131,19 @@ public final class RecordService {
    */
   public CompletableFuture<WriteResult> write(
       Caller caller, Key key, Write write, @Nullable Session session) {
-    WriteRequest request = write.toRequest(0, key, 0, 0);
-    caller.policy().checkWrite(request);
+    caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
     int siteCount = selectSiteCount(caller, write);
     long deadlineNanos = computeDeadline(caller.writeStartNanos(), write.getTimeout());
-    WriteChain chain = caller.writeChain();
+    Duration timeout = findRemainingTimeout(deadlineNanos);
     return timers.measure(
         Operation.WRITE,
         System.nanoTime(),
-        chain == null
-            ? startWrite(writer, key, write.withSiteCount(siteCount), deadlineNanos)
-            : startChainedWrite(chain, writer, request, write, siteCount, deadlineNanos));
-  }
-
-  private static CompletableFuture<WriteResult> startWrite(
-      Session writer, Key key, Write write, long deadlineNanos) {
-    Duration timeout = findRemainingTimeout(deadlineNanos);
-    return timeout == null
-        ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
-        : writer.writeAsync(key, write.withTimeout(timeout).withDeadline(deadlineNanos));
-  }
-
-  /**
-   * Gives a write whose timeout is running out a new one, if {@code chain} has a condition for it.
-   * If that condition fails, the write has the rest of its own timeout.
-   */
-  private static CompletableFuture<WriteResult> startChainedWrite(
-      WriteChain chain,
-      Session writer,
-      WriteRequest request,
-      Write write,
-      int siteCount,
-      long deadlineNanos) {
-    long nowNanos = DeadlineClock.SYSTEM.getNanos();
-    Supplier<CompletableFuture<WriteResult>> plainWrite =
-        () -> startWrite(writer, request.key(), write.withSiteCount(siteCount), deadlineNanos);
-    Write conditional =
-        deadlineNanos - nowNanos > MIN_UNCHAINED_TIMEOUT_NANOS
-            ? null
-            : chain.findConditionalWrite(write, request, deadlineNanos, nowNanos);
-    CompletableFuture<WriteResult> outcome =
-        conditional == null
-            ? plainWrite.get()
-            : startWrite(
-                    writer,
-                    request.key(),
-                    conditional.withSiteCount(siteCount),
-                    computeDeadline(nowNanos, null))
-                .exceptionallyCompose(
-                    failure ->
-                        LinealException.unwrap(failure) instanceof ConditionFailedException
-                            ? plainWrite.get()
-                            : failedFuture(failure));
-    return outcome.whenComplete(
-        (result, _) ->
-            chain.recordResult(request, result, nowNanos, DeadlineClock.SYSTEM.getNanos()));
+        timeout == null
+            ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
+            : writer.writeAsync(
+                key,
+                write.withSiteCount(siteCount).withTimeout(timeout).withDeadline(deadlineNanos)));
   }
 
   /** Returns how many sites must have {@code write} before it is acknowledged. */
