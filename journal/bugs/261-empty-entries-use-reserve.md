@@ -1,6 +1,6 @@
 # 261. Empty entries use up the journals' reserve
 
-State: fixed
+State: partly fixed
 
 A model tester (sites) found it on separate processes, as a gap in the fix of [bug 202](202-full-journals-stop-a-site.md).
 
@@ -15,6 +15,6 @@ The confirmation that replaces a read's barrier added no entry, but wrote the la
 
 **Cost.** While space is low, a standby that is cut from its idle leader sees no heartbeat in the log, and replaces that leader.
 
-**Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. `lineal status` names every queue disk with less than 2 GiB free.
+**Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. No fix of that was attempted; `SegmentReclaimerTest.storesAFenceAfterEntriesHaveFilledTheJournal` is expected to fail. `lineal status` names every queue disk with less than 2 GiB free.
 
 **Tests.** `QueueSpaceScenarioTest.appendsNoHeartbeatsWhileSpaceIsLow` and `LedgerStoreTest.acknowledgesARepeatedEntryWithoutAWriteUntilItIsFenced`.

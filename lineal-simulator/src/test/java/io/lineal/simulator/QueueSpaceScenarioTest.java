@@ -94,6 +94,21 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
     liveness.checkConvergence();
   }
 
+  @Test
+  void newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
+    var _ = cluster.getLog(0).suspendTrimming();
+    assertThat(submitUpdates()).containsOnly(Status.OK);
+    liveness.checkConvergence();
+    var _ = cluster.network.isolateSite(0);
+    environment.loop.runFor(5 * SECOND);
+    cluster.selectLeader(0).crash();
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(submitUpdates()).startsWith(Status.OK).endsWith(Status.QUEUE_FULL);
+  }
+
   private List<Status> submitUpdates() {
     List<Status> statuses = new ArrayList<>();
     for (int index = 0; index < 300; index++) {

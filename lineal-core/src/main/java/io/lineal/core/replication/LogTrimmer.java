@@ -40,6 +40,7 @@ final class LogTrimmer {
   private final Standbys standbys;
   private final List<RemoteSite> sites;
   private final BacklogLimit backlogLimit;
+  private final long recoveredSequence;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0));
   private BiConsumer<Long, LogEntry> trimListener = (_, _) -> {};
   private long trimmedBytes;
@@ -85,7 +86,8 @@ final class LogTrimmer {
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = runtime.getNanos();
-    this.previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
+    this.recoveredSequence = replica.state().getProgress().cursor().get(runtime.getSite());
+    this.previousSequence = recoveredSequence;
   }
 
   /** {@code listener} gets the position and the entry that each trim is about to keep first. */
@@ -242,13 +244,17 @@ final class LogTrimmer {
   }
 
   /**
-   * Returns the highest sequence of this site that a site of {@link #listCheckpointingSites} has.
+   * Returns the highest sequence of this site that a site of {@link #listCheckpointingSites} has. A
+   * leader that has heard none cannot tell retained entries from unsent ones, and counts only its
+   * own.
    */
   private long findImportedSequence() {
-    return listCheckpointingSites(replica.state().getMembership()).stream()
-        .mapToLong(site -> site.getStatus().cursor().get(runtime.getSite()))
-        .max()
-        .orElse(Long.MAX_VALUE);
+    long sequence =
+        listCheckpointingSites(replica.state().getMembership()).stream()
+            .mapToLong(site -> site.getStatus().cursor().get(runtime.getSite()))
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return sequence == 0 ? recoveredSequence : sequence;
   }
 
   private long getCheckpointedSequence(RemoteSite site) {

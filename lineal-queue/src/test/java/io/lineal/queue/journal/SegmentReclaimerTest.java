@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk with room for two segments, the first of which has 15 MiB of live entries. */
 @Timeout(120)
@@ -76,6 +77,24 @@ final class SegmentReclaimerTest {
     assertThat(reclaimer.reclaimSegments(writer)).isFalse();
 
     assertThat(writer.getProgress()).isEqualTo(progress);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 261: a journal that is completely full stores no fence, so no log opens",
+      withExceptions = AssertionError.class)
+  void storesAFenceAfterEntriesHaveFilledTheJournal() throws Exception {
+    addEntries(/* partition= */ 1, /* entryCount= */ 300);
+    for (int entryId = 0; !pool.isExhausted(); entryId++) {
+      storeRecord(new JournalRecord(LedgerIds.of(2, 1), entryId, ByteBuffer.allocate(1)));
+    }
+    reclaimer.reclaimSegments(writer);
+
+    assertThat(storeRecord(JournalRecord.createFence(LedgerIds.of(1, 1)))).isTrue();
+  }
+
+  private boolean storeRecord(JournalRecord record) throws IOException {
+    return writer.submit(record).handle((_, failure) -> failure == null).join();
   }
 
   @Test
