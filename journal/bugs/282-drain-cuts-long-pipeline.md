@@ -10,9 +10,10 @@ Both builds had [an attempt that was later undone](276-pipeline-to-one-key-is-re
 **Cause.** After 4 s, a draining node dropped the commands that had not started, and ended the connection. That is safe for a client that resends only unanswered commands. redis-py and go-redis resend the whole pipeline.
 
 **Fix.** A connection that has waiting commands at that time answers them, and all further ones, with `REFUSED`. It ends after 100 ms without input, or after 2 s once none waits.
+The first version did so for every client, and a model tester showed that a restart then failed 76,733 reads of a busy ioredis. Clients that name themselves ioredis, Lettuce or node-redis are now exempt.
 
 **What remains.** A pipeline whose next part is still on its way at that moment, or that is still arriving after those 2 s. The process must exit, and the node cannot tell where a pipeline ends ([bug 87](087-redis-resend-and-incr-on-hash.md)).
 
-**Cost.** A multiplexed client with a full window gets refusals for up to 2 s, where it used to reconnect and resend.
+**Cost.** Another multiplexed client, with over 128 reads or 1,024 commands in flight, gets refusals for up to 2 s, where it used to reconnect and resend.
 
-**Test.** `DrainTest.answersTheWholePipelineThatItInterrupts`.
+**Test.** `DrainTest.answersTheWholePipelineThatItInterruptsUnlessItsClientMultiplexes`.

@@ -1,6 +1,7 @@
 package io.lineal.frontend.net;
 
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,6 +11,7 @@ import io.netty.channel.socket.SocketChannelConfig;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds how long the input of a socket has waited in the kernel. It is the first handler of a
@@ -29,6 +31,9 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   /** Ends the wait for that input on a connection whose sender never pauses. */
   private static final long MAX_CATCH_UP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** For this long after a backlog, the sender may still be refilling the socket. */
+  private static final long REFILL_NANOS = Duration.ofMillis(100).toNanos();
+
   private final BacklogBound backlogBound = new BacklogBound();
   private long earliestNanos;
   private long readNanos = DeadlineClock.SYSTEM.getNanos();
@@ -40,6 +45,7 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
   private boolean suspended;
   private long suspensionStartNanos = readNanos;
   private long catchUpEndNanos = readNanos;
+  private @Nullable Long lastChargeNanos;
   private boolean hasBacklog;
   private long backlogStartNanos;
 
@@ -139,6 +145,24 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
         catchUpEndNanos = readRequestedNanos + MAX_CATCH_UP_NANOS;
       }
     }
+  }
+
+  /**
+   * Notes the reply to a request. If that has waited for a whole timeout and the node has left
+   * input unread, the sender may hold requests that are as old, although each suspension was short.
+   * They are charged as after a long suspension.
+   */
+  void recordReply(Arrival arrival) {
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    if (nowNanos - arrival.earliestNanos() < Limits.DEFAULT_TIMEOUT.toNanos()
+        || (!suspended && nowNanos - readRequestedNanos > REFILL_NANOS)
+        || (lastChargeNanos != null && arrival.earliestNanos() - lastChargeNanos <= 0)) {
+      return;
+    }
+    lastChargeNanos = nowNanos;
+    earliestNanos += Math.min(arrival.earliestNanos() - earliestNanos, 0);
+    catchUpEndNanos = nowNanos + MAX_CATCH_UP_NANOS;
+    setBacklog(true);
   }
 
   /** Returns true while an empty socket does not show that the sender's buffer is empty too. */

@@ -140,6 +140,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return null;
   }
 
+  /** Returns true if the client may resend answered requests when its connection ends. */
+  protected boolean mayResendPipeline() {
+    return false;
+  }
+
   /** Notes that a read has timed out. Thread-safe. */
   protected final void recordReadTimeout() {
     lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
@@ -252,7 +257,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private void handleDrain() {
     if (!draining) {
       draining = true;
-      refusesRequests = readsRepliesLate && !waiting.isEmpty();
+      refusesRequests = mayResendPipeline() && !waiting.isEmpty();
       drainStartNanos = System.nanoTime();
     }
     boolean hasEnded =
@@ -422,6 +427,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
    */
   private boolean sendReplies(ChannelHandlerContext context) {
     boolean sent = isNextReplyReady();
+    if (sent && readsRepliesLate) {
+      guard.getArrivals().recordReply(running.element().arrival);
+    }
     long batchBytes = 0;
     while (isNextReplyReady()) {
       Exchange head = running.remove();

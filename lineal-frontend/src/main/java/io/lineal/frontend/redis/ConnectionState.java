@@ -5,12 +5,16 @@ import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Authenticator;
 import io.lineal.security.Principal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What handshake commands have set on one connection. Confined to its event loop. */
 final class ConnectionState {
   /** Every stock client can name its connections, but few can send a command on each of them. */
   private static final String LATEST_NAME_SUFFIX = ":latest";
+
+  private static final List<String> MULTIPLEXING_LIBRARIES =
+      List.of("IOREDIS", "LETTUCE", "NODE-REDIS");
 
   /** The user name that clients send when they were given only a password. */
   static final String DEFAULT_USER = "default";
@@ -29,6 +33,7 @@ final class ConnectionState {
   private boolean resp3;
   private boolean hasLibraryName;
   private boolean resendsPipelines;
+  private boolean multiplexing;
   private boolean readOnly;
 
   /**
@@ -67,7 +72,13 @@ final class ConnectionState {
 
   void setLibraryName(String upperCaseName) {
     hasLibraryName = true;
+    multiplexing = MULTIPLEXING_LIBRARIES.stream().anyMatch(upperCaseName::startsWith);
     resendsPipelines = upperCaseName.startsWith("GO-REDIS");
+  }
+
+  /** Returns true if the client is known to resend no command whose reply it has read. */
+  boolean isMultiplexing() {
+    return multiplexing;
   }
 
   boolean hasLibraryName() {

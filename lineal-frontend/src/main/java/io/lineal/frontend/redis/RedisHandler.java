@@ -273,6 +273,11 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   @Override
+  protected boolean mayResendPipeline() {
+    return !state.isMultiplexing();
+  }
+
+  @Override
   protected boolean mayStartRequest() {
     return runningReadSequences.size() < MAX_RUNNING_READ_COUNT
         && runningKeyCount < MAX_RUNNING_KEY_COUNT;

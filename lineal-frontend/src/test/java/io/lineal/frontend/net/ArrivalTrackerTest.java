@@ -37,6 +37,26 @@ final class ArrivalTrackerTest {
     channel.finishAndReleaseAll();
   }
 
+  @Test
+  void chargesInputThatWaitedInTheSenderBehindAnExpiredRequest() {
+    ArrivalTracker tracker = ArrivalTracker.createForServer();
+    EmbeddedChannel channel = new EmbeddedChannel(tracker);
+    channel.freezeTime();
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    long expiredNanos = nowNanos - Duration.ofHours(1).toNanos();
+    tracker.setSuspended(true);
+    tracker.recordReply(new Arrival(expiredNanos, expiredNanos));
+    tracker.setSuspended(false);
+
+    readShortInput(channel);
+    readShortInput(channel);
+    assumeThat(DeadlineClock.SYSTEM.getNanos() - nowNanos)
+        .as("the duration of two reads, which the tracker allows 1 s")
+        .isLessThan(Duration.ofSeconds(1).toNanos());
+    assertThat(tracker.completeRequest().earliestNanos() - expiredNanos).isNotPositive();
+    channel.finishAndReleaseAll();
+  }
+
   /** Runs the {@link PollClock} for longer than it stands still after a pause. */
   private static void runPolls(EmbeddedChannel channel) throws InterruptedException {
     for (int index = 0; index < 20; index++) {

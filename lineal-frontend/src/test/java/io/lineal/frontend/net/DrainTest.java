@@ -105,12 +105,16 @@ final class DrainTest {
 
   /** The end of the other connection shows that the grace period is over. */
   @Test
-  void answersTheWholePipelineThatItInterrupts() throws Exception {
+  void answersTheWholePipelineThatItInterruptsUnlessItsClientMultiplexes() throws Exception {
     try (TestNode node = new TestNode();
         TestSocket socket = new TestSocket(node.getConfig(0).respPort());
+        TestSocket multiplexed = new TestSocket(node.getConfig(0).respPort());
         TestSocket other = new TestSocket(node.getConfig(0).respPort());
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       other.send("PI");
+      CompletableFuture<Boolean> multiplexedGate = node.getSite().holdNextWrite();
+      multiplexed.send("CLIENT SETINFO LIB-NAME ioredis\r\nINCR m\r\n" + "PING\r\n".repeat(1500));
+      await().until(() -> multiplexedGate.getNumberOfDependents() > 0);
       CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
       socket.send("INCR k\r\n" + "PING\r\n".repeat(1500));
       await().until(() -> gate.getNumberOfDependents() > 0);
@@ -119,8 +123,10 @@ final class DrainTest {
         assertThat(other.readToEnd()).isEmpty();
         node.pauseEventLoops(Duration.ZERO, () -> true);
         gate.complete(true);
+        multiplexedGate.complete(true);
 
         assertThat(socket.readToEnd().lines()).hasSize(1501).startsWith(":1");
+        assertThat(multiplexed.readToEnd()).doesNotContain("REFUSED");
       } finally {
         drain.cancel(true);
       }
