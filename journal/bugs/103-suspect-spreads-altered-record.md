@@ -24,6 +24,8 @@ No replica can undo a delete. The delete of an expired record that no request ne
 
 **Third fix: a copy is audited.** A replica that takes a copy lacks the previous version, so it needs a witness. Once it is readable, it compares the hashes of the copied records with a replica at another site (`CopyAuditor`, C11).
 A record that differs gets the content of a majority of the replicas that did not take the same copy (`RecordVote`). With all replicas as voters, a source and the two replicas of a site that copied from it would tie with three healthy ones.
+That majority must span two sites. A first version lacked that rule, and a model tester (review of fixes) emptied both standbys of a cluster of two sites: a suspect and its new copy then outvoted the other site's leader,
+the healthy copy was replaced, and `verify --repair` deleted the last right one.
 
 | Rejected | Why |
 | --- | --- |
@@ -36,7 +38,7 @@ A record that differs gets the content of a majority of the replicas that did no
 **Limits.**
 
 - A replica serves a copied record until its audit reaches it. The audit is not resumed after a restart, skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6).
-  It has no majority in a cluster of one site, or after a copy between two. `verify` finds all of those.
+  It has no majority in a cluster of one or two sites, and only logs an error there. `verify` finds all of those.
 - A rebuild does not wait for the audit. If it takes one of its own site's records from a suspect, it reissues that content to every replica.
 - The feed event of an unchecked write has the suspect's whole record, at every site, and so has the backup increment that follows it.
 - A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms. G16 needs that write to succeed.

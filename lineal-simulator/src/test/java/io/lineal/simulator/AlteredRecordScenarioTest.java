@@ -131,6 +131,25 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void alteredReplicasOfTheOnlyOtherSiteDoNotReplaceAHealthyCopy() {
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    Node standby = getStandby();
+    standby.crash();
+    insertManyRecords();
+    for (Node node : cluster.getNodes(1)) {
+      alterRecord(node, AlteredRecordScenarioTest::alterField);
+      node.markSuspect();
+    }
+
+    restartWithEmptyDisks(List.of(standby));
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(standby.getStatus().counters().completedCopies()).isOne();
+    assertThat(standby.getDisk().getValue(KEY)).isNotNull().isNotEqualTo(getRemoteRecord());
+  }
+
+  @Test
   void rebuiltSiteRepairsTheRecordThatItHasCopiedFromASuspect() {
     awaitVersion(moveKey(KEY, 1));
     insertManyRecords();

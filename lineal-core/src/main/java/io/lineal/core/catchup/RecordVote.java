@@ -1,5 +1,6 @@
 package io.lineal.core.catchup;
 
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.partition.RecordRepairer;
@@ -69,9 +70,22 @@ final class RecordVote {
     }
     RecordDigest digest = RecordDigest.of(reply.record());
     digestsByNode.put(node, digest);
-    if (2 * digestsByNode.values().stream().filter(digest::matches).count() > voters.size()) {
+    List<Integer> agreeingNodes =
+        voters.stream()
+            .filter(voter -> digest.matches(digestsByNode.getOrDefault(voter, RecordDigest.ABSENT)))
+            .toList();
+    if (2 * agreeingNodes.size() > voters.size() && spansSeveralSites(agreeingNodes)) {
       replica.store().load(key, () -> adoptRecord(reply.record(), digest));
     }
+  }
+
+  /** The replicas of one site may have copied from each other, so they alone decide nothing. */
+  private boolean spansSeveralSites(List<Integer> nodes) {
+    return SiteSet.select(
+                site ->
+                    runtime.transport().getReplicaNodes(site).stream().anyMatch(nodes::contains))
+            .size()
+        > 1;
   }
 
   private void adoptRecord(byte[] record, RecordDigest digest) {
