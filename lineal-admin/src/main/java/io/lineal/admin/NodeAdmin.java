@@ -148,12 +148,19 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
         requireNonNull(reply.get()).getBytes(StandardCharsets.UTF_8), MembershipReport.class);
   }
 
-  /** Asks the leaders in turn, because they are up and are members. */
+  /**
+   * Asks the leaders in turn, because they are up and are members. A client knows none at a site
+   * that has not joined a cluster, so there it asks all nodes in turn.
+   */
   private @Nullable String tryCommand(MembershipCommand command, int attempt) {
     Admin admin = client.getAdmin();
-    int leader = admin.getLeader(attempt % admin.getPartitionCount());
+    List<Integer> nodeIds = admin.getNodeIds();
+    int node =
+        client.getClusterId() == 0 && !nodeIds.isEmpty()
+            ? nodeIds.get(attempt % nodeIds.size())
+            : admin.getLeader(attempt % admin.getPartitionCount());
     try {
-      return admin.runCommandAsync(leader, command).join();
+      return admin.runCommandAsync(node, command).join();
     } catch (IllegalArgumentException noLeader) {
       return null;
     } catch (CompletionException e) {

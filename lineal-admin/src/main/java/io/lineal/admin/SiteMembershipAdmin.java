@@ -80,6 +80,8 @@ public record SiteMembershipAdmin(
           client.getSiteNames(),
           members.former(),
           others.stream().map(LinealClient::getSiteNames).toList());
+      checkEarlierAdditions(
+          site.id(), members.joining(), config.getSiteNames(), others.getFirst().getSiteNames());
       for (LinealClient other : others) {
         new NodeAdmin(other, onProgress).registerSite(site);
       }
@@ -103,6 +105,22 @@ public record SiteMembershipAdmin(
             }
             return report.hasJoined() && progress.isFinished();
           });
+    }
+  }
+
+  /** IDs are registered in ascending order, so a waiting site with a lower one could never join. */
+  static void checkEarlierAdditions(
+      int siteId,
+      Set<Integer> joiningIds,
+      List<String> configuredNames,
+      List<String> registeredNames)
+      throws IOException {
+    for (int id : joiningIds) {
+      if (id < siteId && id >= registeredNames.size()) {
+        throw new IOException(
+            "%s has a lower id than %s, and waits in JOINING; add it first"
+                .formatted(configuredNames.get(id), configuredNames.get(siteId)));
+      }
     }
   }
 
