@@ -45,6 +45,8 @@ the healthy copy was replaced, and `verify --repair` deleted the last right one.
 
 **Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
 Every replica now reads the record from its disk for such a write, if it is not cached; that includes the moves of a drain, and I did not measure it. Plain updates, replacements and deletes pay nothing.
+A model tester measured increments of a 1 MB record when every replica rebuilt the record for each: the master's rate fell from 850 to 350 a second, and a catch-up took 9.0 s for 8,675 of them, against 0.8 s for 21,271.
+A replica that computes the same sum now patches the record in place again, after one copy of it; I did not measure that.
 A write no longer heals an altered replica at another site. Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites, and a master that reaches no replica keeps expired records on its disk.
 An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. There are four new peer messages, and a new optional part of a mutation.
 

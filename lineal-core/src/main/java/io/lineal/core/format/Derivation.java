@@ -97,6 +97,17 @@ public record Derivation(
         record, RecordFormat.getExpiryMillis(keepsExpiry ? previous : logged, 0));
   }
 
+  /**
+   * Returns true if this is an increment that makes {@code sum} of the counter in {@code previous}.
+   */
+  public boolean hasSum(byte[] previous, long sum) {
+    try {
+      return isIncrement && computeSum(previous) == sum;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
   private byte[] collectChanges(byte[] previous, byte[] logged) {
     if (isIncrement) {
       return Counters.encodeField(

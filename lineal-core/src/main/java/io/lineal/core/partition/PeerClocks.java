@@ -48,6 +48,7 @@ final class PeerClocks {
     samplesByOtherSite.clear();
     samplesByLocalNode.clear();
     offsets = new long[0];
+    hasReadOtherSite = false;
   }
 
   /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */

@@ -5,6 +5,7 @@ import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
+import io.lineal.core.format.LostRange;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FieldCursor;
@@ -201,7 +202,10 @@ public final class Records {
   private static boolean isDerivedFrom(Change change, byte[] header) {
     return change.hasDerivation()
         && RecordFormat.getOrigin(header, 0) == change.getAfterOrigin()
-        && RecordFormat.getSequence(header, 0) == change.getAfterSequence();
+        && RecordFormat.getSequence(header, 0) == change.getAfterSequence()
+        // Reissues share a sequence, so only the version tells two of them apart.
+        && (!LostRange.mayBeReissue(change.getAfterSequence())
+            || RecordFormat.getVersion(header, 0) + 1 == change.getVersion());
   }
 
   /** Runs {@code callback} once {@link #findForChange} is worth repeating. */
@@ -220,7 +224,8 @@ public final class Records {
     if (handle >= 0
         && change.hasDerivation()
         && isDerivedFrom(change, peekHeader(handle))
-        && RecordFormat.isPresent(peekHeader(handle), 0)) {
+        && RecordFormat.isPresent(peekHeader(handle), 0)
+        && !isConfirmedDelta(handle, change)) {
       byte[] record = deriveRecord(key, copyRecord(handle), change);
       store.put(key, record, 0, record.length);
     } else if (change.getKind() != Change.Kind.DELTA) {
@@ -262,6 +267,12 @@ public final class Records {
       repairer.reportDifference(key, change, "takes the master's content: " + e.getMessage());
       return logged;
     }
+  }
+
+  /** C10: returns true for an increment whose sum this replica shares, which a patch can apply. */
+  private boolean isConfirmedDelta(long handle, Change change) {
+    return change.getKind() == Change.Kind.DELTA
+        && change.getDerivation().hasSum(peekRecord(handle), change.getResult());
   }
 
   /** X5: marks the record of {@code delta}, whose base this replica lacks, for a repair (C7). */
