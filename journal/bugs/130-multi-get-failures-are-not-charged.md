@@ -19,7 +19,7 @@ A failure's text is charged too. If it does not fit, the whole request gets 503 
 
 ## Cost
 
-While the port's buffers are full, a large multi-get can fail as a whole instead of key by key.
+While the port's buffers are full, a large multi-get can fail as a whole instead of key by key. [Bug 307](307-multi-gets-refuse-each-other.md) corrected that for a request that fills them itself.
 
 ## Test
 

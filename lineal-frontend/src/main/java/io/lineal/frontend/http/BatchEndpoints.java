@@ -29,6 +29,9 @@ record BatchEndpoints(NodeContext node, RecordService records) {
   private static final int DEFAULT_SCAN_LIMIT = 100;
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
+  /** Holds the text of a failure, or what a record's text adds to it, apart from the key. */
+  private static final int KEY_RESERVATION_BYTES = 320;
+
   void addRoutes(EndpointDispatcher dispatcher) {
     dispatcher.addRoute(
         POST,
@@ -53,6 +56,11 @@ record BatchEndpoints(NodeContext node, RecordService records) {
         request.hasToken() || keys.size() <= SessionToken.MAX_KEY_COUNT
             ? request.session().pinToken()
             : null;
+    // Reserved first, because the records can take all the rest, and each other key then fails.
+    request
+        .caller()
+        .results()
+        .reserveBytes(keys.stream().mapToLong(BatchEndpoints::getReservedBytes).sum());
     for (Key key : keys) {
       results.add(
           records
@@ -115,7 +123,8 @@ record BatchEndpoints(NodeContext node, RecordService records) {
    */
   private static byte[] formatRecord(VersionedRecord record, RecordJson json, Caller caller) {
     byte[] text = Json.writeObject(generator -> json.writeRecord(generator, record));
-    caller.results().reserveBytes(Math.max(text.length - record.getEncoding().length, 0));
+    adjustReservation(
+        record.getKey(), Math.max(text.length - record.getEncoding().length, 0), caller);
     return text;
   }
 
@@ -129,8 +138,21 @@ record BatchEndpoints(NodeContext node, RecordService records) {
               Problem.from(failure).writeMembers(generator);
               generator.writeEndObject();
             });
-    caller.results().reserveBytes(text.length);
+    adjustReservation(key, text.length, caller);
     return text;
+  }
+
+  private static long getReservedBytes(Key key) {
+    return (long) KEY_RESERVATION_BYTES + key.getBytes().length;
+  }
+
+  private static void adjustReservation(Key key, long neededBytes, Caller caller) {
+    long missingBytes = neededBytes - getReservedBytes(key);
+    if (missingBytes > 0) {
+      caller.results().reserveBytes(missingBytes);
+    } else {
+      caller.results().releaseBytes(-missingBytes);
+    }
   }
 
   private CompletableFuture<Response> scanRecords(ApiRequest request) {
