@@ -13,7 +13,10 @@ The confirmation that replaces a read's barrier added no entry, but wrote the la
 
 **Result.** With [bug 260](260-full-sites-wait-for-each-other.md) fixed, writes are refused sooner, so a file took the disks' remaining space. The journals took their last write within 30 s, and the site recovered after 260 s of the outage. A feed was not run.
 
-**Cost.** While space is low, a standby that is cut from its idle leader sees no heartbeat in the log, and replaces that leader.
+A model tester then found a regression: two storage nodes that were cut from each other saw no heartbeat in the log, and replaced each other's leaders again and again.
+A queue node now counts the repeated entries in memory, and adds them to the tail that a standby probes (`DiskFaultTest.confirmationAdvancesTheTail`).
+
+**Cost.** Queue nodes that have restarted or missed repeats have different counts, which can hide a heartbeat, or delay a failover by one timeout.
 
 **Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. No fix of that was attempted; `SegmentReclaimerTest.storesAFenceAfterEntriesHaveFilledTheJournal` is expected to fail. `lineal status` names every queue disk with less than 2 GiB free.
 

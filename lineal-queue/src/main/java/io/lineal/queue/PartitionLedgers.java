@@ -132,7 +132,7 @@ final class PartitionLedgers {
         >= Quorums.getMajority(ensemble.size());
   }
 
-  /** Returns a number that grows when any writer stores an entry. Does not block. */
+  /** Returns a number that grows when any writer stores or repeats an entry. Does not block. */
   CompletableFuture<Long> probeTail() {
     return client
         .submit(ledgers -> ledgers.probeTail(partition, getAssignedEnsemble().bookieIds()))

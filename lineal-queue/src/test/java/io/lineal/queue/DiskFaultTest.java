@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -460,6 +462,28 @@ final class DiskFaultTest {
         .until(() -> writer.getWriter().getCapacityBytes() <= shareBytes);
 
     assertThat(writer.getWriter().getCapacityBytes()).isGreaterThanOrEqualTo((32 << 20) / 4);
+  }
+
+  /** While space is low, a standby that is cut from its leader has no other sign of it. */
+  @Test
+  void confirmationAdvancesTheTail() {
+    BlockingWriter writer = site.open(client, 0);
+    ENTRIES.commit(writer, 1);
+    site.awaitRepair();
+    long tail = probeTail();
+    AtomicBoolean confirmed = new AtomicBoolean();
+
+    writer.getWriter().confirmEpoch(() -> confirmed.set(true));
+    site.getOwner().runUntil(confirmed::get);
+
+    assertThat(probeTail()).isGreaterThan(tail);
+  }
+
+  private long probeTail() {
+    CompletableFuture<Long> tail = new CompletableFuture<>();
+    client.getLog(0, site.getOwner()).probeTail(tail::complete);
+    site.getOwner().runUntil(tail::isDone);
+    return tail.join();
   }
 
   private static void waitForSpace(BlockingWriter writer, QueueSpace expected) {

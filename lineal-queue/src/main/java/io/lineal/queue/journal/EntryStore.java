@@ -44,6 +44,11 @@ public interface EntryStore {
    */
   EntryAddress getLastEntry(int partition);
 
+  /** Returns how often this process has acknowledged an entry of {@code partition} again. */
+  default long getRepeatCount(int partition) {
+    return 0;
+  }
+
   default QueueSpace getSpace() {
     return QueueSpace.AVAILABLE;
   }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class LedgerStore implements EntryStore, Closeable {
   /** Includes fences that are not yet durable. Its lock orders adds and fences in the journal. */
   private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
 
+  private final Map<Integer, Long> repeatCountByPartition = new ConcurrentHashMap<>();
   private volatile boolean closed;
   private boolean hasReadErrors;
 
@@ -231,9 +233,11 @@ public final class LedgerStore implements EntryStore, Closeable {
         return null;
       }
       // Reads repeat the last entry of a full log, whose journal may have no space to rewrite it.
-      return Locations.isReadable(index.getLocation(address))
-          ? CompletableFuture.completedFuture(null)
-          : writer.enqueue(record);
+      if (Locations.isReadable(index.getLocation(address))) {
+        repeatCountByPartition.merge(partition, 1L, Long::sum);
+        return CompletableFuture.completedFuture(null);
+      }
+      return writer.enqueue(record);
     }
   }
 
@@ -325,6 +329,11 @@ public final class LedgerStore implements EntryStore, Closeable {
   @Override
   public EntryAddress getLastEntry(int partition) {
     return index.getLastEntry(partition);
+  }
+
+  @Override
+  public long getRepeatCount(int partition) {
+    return repeatCountByPartition.getOrDefault(partition, 0L);
   }
 
   /** Discards the partition's entries before {@code trimPoint}. */

@@ -65,7 +65,7 @@ public sealed interface LedgerMessage {
   record Read(long operationId, EntryAddress first, int maxCount, int maxBytes, boolean isRecovery)
       implements LedgerMessage {}
 
-  /** Asks for the node's last entry of a log. The reply is a Tail. */
+  /** Asks for the node's last entry of a log, advanced by its repeats. The reply is a Tail. */
   record TailRequest(long operationId, int partition) implements LedgerMessage {}
 
   /** A node's answer to a request of the operation {@code operationId}. */

@@ -82,7 +82,7 @@ public final class LedgerSession {
       case Ping ping when verified -> output.accept(ping);
       case Add add when verified -> addEntry(add);
       case TailRequest request when verified ->
-          output.accept(new Tail(request.operationId(), store.getLastEntry(request.partition())));
+          output.accept(new Tail(request.operationId(), computeTail(request.partition())));
       case Fence fence when verified ->
           replyAfter(
               store.submitFence(fence.ledgerId()),
@@ -124,6 +124,12 @@ public final class LedgerSession {
     if (!verified) {
       throw new IOException("the client expects " + expected + ", but this is " + identity);
     }
+  }
+
+  /** H4: a repeated entry advances the tail too, because it shows that the leader is alive. */
+  private EntryAddress computeTail(int partition) {
+    EntryAddress last = store.getLastEntry(partition);
+    return new EntryAddress(last.ledgerId(), last.entryId() + store.getRepeatCount(partition));
   }
 
   private void addEntry(Add add) throws IOException {
