@@ -9,7 +9,7 @@ The journal and the manual list these cases.
 | Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Open for writes that expire in a client's connection; no test, and no fix attempted |
 | A lost insert stays on the disk ([tombstone purge](../tombstone-purge.md)) | Fixed as [bug 195](195-lost-insert-stays-on-disk.md) |
 | The log exceeds `queue.max_size` during a takeover | Partly fixed as [bug 196](196-takeover-exceeds-log-limit.md) |
-| Whether a collapsed cluster recovers | Not checked |
+| Whether a collapsed cluster recovers | It did in both runs of a model tester, after 26 and 76 s ([bug 91](091-unexplained-stalls-under-load.md)) |
 
 ## The burst
 

@@ -1,6 +1,6 @@
 # 96. A peer message that contradicts a replica's state stops it
 
-State: fixed
+State: partly fixed
 
 Known from [the journal](../malformed-peer-messages.md).
 

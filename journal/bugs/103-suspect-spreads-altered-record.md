@@ -51,4 +51,5 @@ A write no longer heals an altered replica at another site. Without a standby, e
 An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. There are four new peer messages, and a new optional part of a mutation.
 
 **Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides; copies to a standby and to a rebuilt site. `DerivationTest`.
+`standbyOfOneOfTwoSitesKeepsNoAlteredCopy` is expected to fail; the other limits have no test.
 `ExpiryScenarioTest` expected a lone master to delete without a request. It now expects that of a cut-off site with a standby, and of a lone master at a `LATEST` read.

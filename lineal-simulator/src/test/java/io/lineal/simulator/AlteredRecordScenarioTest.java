@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * C9 to C11: bad memory alters the record at its master site, and no checksum of a file notices.
@@ -147,6 +148,25 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
     assertThat(standby.getStatus().counters().completedCopies()).isOne();
     assertThat(standby.getDisk().getValue(KEY)).isNotNull().isNotEqualTo(getRemoteRecord());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: with two sites, a copy from a suspect keeps the altered record",
+      withExceptions = AssertionError.class)
+  void standbyOfOneOfTwoSitesKeepsNoAlteredCopy() {
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    Node standby = getStandby();
+    standby.crash();
+    insertManyRecords();
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    cluster.getNodes(0).forEach(Node::markSuspect);
+
+    restartWithEmptyDisks(List.of(standby));
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(standby.getDisk().getValue(KEY)).as("the copy").isEqualTo(getRemoteRecord());
   }
 
   @Test
