@@ -18,20 +18,27 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [86](086-clones-and-old-copies-of-queue-disks.md) | Clones, old copies and swapped queue disks | partly fixed |
 | [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | partly fixed |
 | [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | partly fixed |
-| [91](091-unexplained-stalls-under-load.md) | Unexplained stalls under load | open |
 | [92](092-waits-and-needless-copies.md) | Long waits and needless copies | partly fixed |
 | [93](093-limits-from-failed-runs.md) | Limits that were documented after failed runs | open |
 | [94](094-slow-failovers-and-successors.md) | Slow successors and slow failovers | open |
 | [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | partly fixed |
+| [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | partly fixed |
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
 | [100](100-gaps-in-test-coverage.md) | Gaps in the coverage of the tests | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
 | [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
 | [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | partly fixed |
-| [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | open |
-| [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | open |
+| [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | partly fixed |
+| [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | partly fixed |
+| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | partly fixed |
+| [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | partly fixed |
+| [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
+| [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
+| [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | open |
+| [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
+| [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 
-## Fixed or refuted
+## Fixed, refuted or not reproduced
 
 | Bug | What happens | State |
 | --- | --- | --- |
@@ -114,7 +121,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [84](084-refusals-not-audited.md) | Some refused moves, imports and backups were not audited | fixed |
 | [88](088-imports-by-reference-lose-writes.md) | Imports by reference lose writes that other sites had | fixed |
 | [89](089-logs-of-first-release.md) | Logs of 0.1.0 let a rebuild reuse versions, or revive a purged key | fixed |
-| [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | fixed |
+| [91](091-unexplained-stalls-under-load.md) | Unexplained stalls under load | not reproduced |
 | [98](098-checks-loosened-after-failures.md) | Checks that were loosened after a failure | fixed |
 | [99](099-test-retries-hide-failures.md) | Retries in tests hide failures | fixed |
 | [101](101-outdated-file-drains-other-site.md) | `site drain` with an outdated file drains another site | fixed |
@@ -171,8 +178,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [213](213-hdel-deletes-for-restricted-identity.md) | An identity with excluded fields deleted a record with `HDEL` | fixed |
 | [214](214-partial-token-list.md) | A 431 returned a token that covered only some of the request's | fixed |
 | [215](215-write-follows-refused-retry.md) | A pipelined write ran after a refused retry to its key | fixed |
-| [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | fixed |
-| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | fixed |
 | [218](218-scan-skips-cluster-check.md) | A client of another cluster could scan, pull and send admin commands | fixed |
 | [220](220-last-entry-keeps-erased-values.md) | The last entry of an idle log was never trimmed | fixed |
 | [221](221-feed-counts-idle-time-as-outage.md) | `ChangeFeed` counted its consumer's idle time as an outage | fixed |
@@ -187,19 +192,51 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [232](232-rolled-back-epoch-stops-replication.md) | A partition whose disk copies lack only epochs never replicates again | fixed |
 | [233](233-outdated-answers-confirm-a-site.md) | An outdated answer confirms a site that may have been taken over | fixed |
 | [234](234-disk-copies-from-before-a-site-served.md) | Disk copies from during a rebuild or an addition are not detected | fixed |
+| [240](240-alternating-clock-expires-write-ids.md) | A clock error of about 2 s lets a retry apply twice | fixed |
+| [241](241-restart-at-cut-off-site-follows-wrong-clocks.md) | A replica that restarts at a cut-off site follows that site's wrong clocks | fixed |
+| [242](242-replaced-leader-advises-rebuild.md) | A replaced leader that resumes advises a rebuild | fixed |
+| [243](243-lost-site-counts-in-dispute.md) | A site that was taken over counts in a dispute | fixed |
+| [244](244-second-joining-site-blocks-site-add.md) | `site add` fails while a second new site waits | fixed |
+| [255](255-trimmed-log-recovery-ignores-positions.md) | The recovery of a trimmed log accepts a rolled-back queue | fixed |
+| [256](256-new-disk-lacks-fence.md) | Just after a change of its ensemble, a new disk can lack a log's fence | fixed |
+| [257](257-cleaner-destroys-unreadable-delta.md) | The cleaner makes a delta's transient read error permanent | fixed |
+| [258](258-reclaimer-uses-reserve.md) | The reclaimer uses up the reserve of a full queue disk | fixed |
+| [259](259-failed-fourth-voter.md) | A voter that fails during a change of the voters leaves no tolerance | fixed |
+| [262](262-deleted-zookeeper-directory.md) | A running queue node exits if its ZooKeeper directory is deleted | fixed |
+| [270](270-identical-writes-count-as-one-retry.md) | Identical pipelined writes counted as one missing retry | fixed |
+| [271](271-scan-forgets-lead-after-start.md) | `SCAN` forgot a partition that a node had led directly after its start | fixed |
+| [272](272-set-nx-contradicts-restricted-reads.md) | `SET NX` reported a key that its identity read as absent | fixed |
+| [273](273-large-commands-exclude-small-ones.md) | Commands with thousands of keys got those of other connections refused | fixed |
+| [274](274-ipv6-host-is-accepted.md) | The configuration accepted an IPv6 host, at which no node can listen | fixed |
+| [275](275-handover-fails-readiness-probes.md) | Each handover failed the readiness probes of several nodes | fixed |
+| [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | fixed |
+| [278](278-read-retry-follows-later-write.md) | The retry of a pipelined read ran after the write behind it | fixed |
+| [279](279-bounded-feed-drops-batch.md) | `BoundedFeed` dropped a batch when it threw | fixed |
+| [280](280-full-buffers-close-redis-connection.md) | Full buffers closed a Redis connection, and its client resent an applied write | fixed |
+| [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | fixed |
+| [283](283-bounded-feed-ends-on-old-page.md) | `BoundedFeed` could name a healthy site as missing | fixed |
+| [285](285-second-fence-reuses-versions.md) | A lost write that reappears at a second fence gets too low a version | fixed |
+| [286](286-delta-applied-to-marker.md) | A replay applies a delta to the marker of a purged record | fixed |
+| [300](300-earlier-takeover-skips-the-check.md) | A takeover that also names an earlier lost site skips its check | fixed |
+| [301](301-commands-act-on-hidden-state.md) | `import` and `site confirm` act on a state that hides another | fixed |
+| [302](302-import-misreads-joined-files-and-dumps.md) | `import` silently misread joined files, database dumps and padded keys | fixed |
+| [303](303-import-stops-at-drained-master-site.md) | `import` stopped at a row whose master site was drained | fixed |
+| [304](304-login-example-accepts-wrong-password.md) | The login example accepted a wrong password that was not UTF-8 | fixed |
+| [305](305-idle-copies-lack-an-added-site.md) | An idle site on disk copies from before a `site add` never reaches the added site | fixed |
+| [306](306-export-checkpoint-without-directory-sync.md) | An export renamed its files without syncing their directory | fixed |
+| [307](307-multi-gets-refuse-each-other.md) | Large multi-gets were all refused, and none got a record | fixed |
 
 ## Leads
 
 Suspicions from reading, or seen once. None has been shown or refuted, unless it says so.
 
-- **Queue.** The recovery of a trimmed log ignores `committed-positions`. Just after a log changes its number of copies, its last ledger can be on fewer nodes than `CatchUpRule` assumes. The reclaimer may use the reserve of a full disk.
-  A running node whose whole ZooKeeper directory was deleted exited (seen once). Two sites with full journals at once were not tried. A ZooKeeper handle that never connected keeps the old CA.
-  One nearly full queue node and one that is down may end the feeds' retention.
-- **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). The cleaner may make an unreadable delta permanent. `checkpointTakeover` tests a setting that has no effect, which may cost a copy.
-  A replaced leader that resumes logs an error that advises a rebuild, although nothing is lost (seen twice). An increment does not repair an altered standby. Behind a one-way cut, `RecordChecker` may ask a site that cannot answer.
-- **Clients.** Spring Session's `changeSessionId` needs `RENAME`, which does not exist. `PendingRetries` counts identical pipelined writes as one. `ScanCoverage` may miss a leader in a node's first minute. `KeyedQueue`'s futures are in no budget.
-  For an identity with excluded fields, `SET NX` fails on a hash whose last visible field it has deleted. No node can listen on IPv6 (seen once). Nodes are not ready for up to 150 ms at each handover.
-- **Expiry.** While all clocks are back by more than `feed.retention_time`, feeds may lose their retention. A clock error of almost exactly 2 s may make log time run fast. A node that restarts at a cut-off site with wrong clocks may keep an offset.
-- **Backups and feeds.** `import` may reject a removed site's rows during a failover, and misses a drain that `UNCONFIRMED` hides. A backup after `site remove` and a restart skipped times within the retention (seen once).
-- **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `site confirm` exits with 0 without acting in a closed cluster. A takeover skips its check if one named site was already taken over. A command to an empty joining site got no answer (seen once).
-  If a fourth ZooKeeper voter dies before the surplus one is removed, the site needs three of four votes.
+- **Queue.** The backlog limit counts uncompressed bytes, and so refuses compressible writes early (seen once). It counts a shared file system once for each queue node. A drain while a host is down can put two of three copies on one host (seen once).
+  `node add` can report a stable site with three voters among five nodes, one of them down (seen once). A storage node that starts over 3 s after its peer is no witness of a rollback.
+- **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). With one replica, a lone site that adds a second may delete no expired record meanwhile. Under a flood, imports starve, which can cause copies (seen).
+  When no node could connect to one node, both it and the others reported leaders, and all were ready (seen twice; no write failed).
+- **Clients.** At full buffers, a read that has only a command's header may close a Redis connection. During a cut, a refused `MGET` of a local and a remote key refuses pipelined writes to the local one. Spring Session, which the manual does not name, needs `RENAME`.
+- **Expiry.** Entries that were written while all clocks were back may lose their feed retention at the correction. Log time can stand still while a clock's error alternates around 2 s.
+- **Backups and files.** A backup after `site remove` and a restart skipped times within the retention (seen once). A full backup has the values of expired records that are not deleted yet. A killed backup leaves records in `partial/` until the next run.
+  A CSV file that is cut within its last cell is imported (seen once), as are `sqlcmd`'s row of dashes and a final Ctrl-Z. An import's receipt is checked only at the start.
+- **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `IncarnationGuard.hasAnswered` may accept a removed site's answer after a power loss. A lone site on copies from before its first `site add` may serve behind a cut.
+  `lineal status` exits with 1 for a site that was taken over, until it rejoins or is removed (seen once).
