@@ -23,6 +23,6 @@ A model tester then found a regression. A leader that took over during a cut had
 **Cost.** A site that is cut off refuses writes earlier if its queue disks hold less than `queue.max_size` for each site. The disks of `docs/sizing.md` hold more. `queue_ledger_protocol` 2 has the capacity.
 
 **Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. Each failover during a cut allows another 1/n, so failovers at several full sites can bring the deadlock back.
-Recording the imported sequence in the log would close that; it changes the entry format, and was not attempted. These cases have no test.
+Recording the imported sequence in the log would close that; it changes the entry format, and was not attempted. `QueueSpaceScenarioTest.newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor` is expected to fail; the other cases have no test.
 
 **Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, and `DiskFaultTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.

@@ -10,6 +10,7 @@ import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks of a site's queue fill before its log has reached its size limit. */
 class QueueSpaceScenarioTest extends ScriptedScenario {
@@ -107,6 +108,21 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
     environment.loop.runFor(10 * SECOND);
 
     assertThat(submitUpdates()).startsWith(Status.OK).endsWith(Status.QUEUE_FULL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 260: each failover during a cut allows another backlog",
+      withExceptions = AssertionError.class)
+  void newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
+    var _ = cluster.network.isolateSite(0);
+    var _ = submitUpdates();
+    cluster.selectLeader(0).crash();
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(submitUpdates()).containsOnly(Status.QUEUE_FULL);
   }
 
   private List<Status> submitUpdates() {
