@@ -28,6 +28,9 @@ These are simulated bursts of 0.2 s:
 | 4,000 | 1,000/s | 2 s | 1,964, 0, 2,036 | 1,200, 2,800, 0 |
 | 4,000 | 100,000/s | 2 s | All done in 308 ms | All done in 415 ms |
 
+That fix caused a regression, which a model tester showed on real processes: after a link had stalled for 1 s, 251 to 688 of 1,900 writes to an idle master got `OVERLOADED`. The silence counted as the probes' delay, so the held writes were refused at the heal.
+A probe's age now starts anew when a status ends a silence (`ForwardLimiterTest`), and the tester's case has no refusal. A script in the simulator did not show it.
+
 A master that cannot take 256 requests within their timeout still gives unknown outcomes. I did not run an overload on real processes.
 
 **Cost.** A large burst on an idle link takes further round trips, and some refused writes would have succeeded. Two imports of 150,000 rows into three sites took 8.9 and 6.7 s, against 6.4 and 5.5 s before, at a load average of about 75.

@@ -41,10 +41,14 @@ final class ForwardLimiter {
   private double requestsPerNano;
   private long windowCount;
   private long limitEndNanos;
+  private long lastStatusNanos;
+  private long silenceEndNanos;
   private boolean wasLate;
 
   ForwardLimiter(long nowNanos) {
     this.tickNanos = nowNanos;
+    this.lastStatusNanos = nowNanos;
+    this.silenceEndNanos = nowNanos;
     reset(nowNanos);
   }
 
@@ -117,7 +121,7 @@ final class ForwardLimiter {
   /**
    * Sets the window to the requests that drain within the tolerated delay (Little's law). A probe's
    * age ends at {@code statusNanos}, when the site's last status arrived, so the requests for a
-   * silent leader wait for its successor.
+   * silent leader wait for its successor. It starts anew after a silence, which is no queue delay.
    */
   void tick(long nowNanos, long statusNanos, long statusRoundTripNanos) {
     double rate = (double) (drainedCount - tickDrainedCount) / Math.max(nowNanos - tickNanos, 1);
@@ -130,8 +134,14 @@ final class ForwardLimiter {
     // The window keeps the delay below MAX_QUEUE_NANOS, so half of it prolongs the limit. Refusals
     // must not: a client that sends in bursts would be held at the rate that the window allows.
     long lateNanos = maxDelayNanos - (isLimited(nowNanos) ? MAX_QUEUE_NANOS / 2 : 0);
+    if (statusNanos - lastStatusNanos > STALL_NANOS) {
+      silenceEndNanos = statusNanos;
+    }
+    lastStatusNanos = statusNanos;
     boolean isLate =
-        !pendingProbes.isEmpty() && statusNanos - pendingProbes.getFirst().sentNanos() > lateNanos;
+        !pendingProbes.isEmpty()
+            && statusNanos - pendingProbes.getFirst().sentNanos() > lateNanos
+            && statusNanos - silenceEndNanos > lateNanos;
     // After a pause, a status can precede the reply to a probe, but not by a whole tick.
     if (isLate && wasLate) {
       limitEndNanos = nowNanos + LIMIT_NANOS;
