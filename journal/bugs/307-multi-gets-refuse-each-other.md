@@ -9,6 +9,8 @@ A unit test shows that with a single request, so a client that repeated it would
 
 **Fix.** A request reserves 320 bytes and the key's length for each key before its first read, and returns what a result does not need. If that does not fit, it is refused before it has done any work.
 
+A model tester of that fix still got a whole refusal with long keys that JSON escapes, and `overloaded` for keys beyond the response's limit. Records that were dropped for that limit had stayed charged; they are now released.
+
 **Cost.** A multi-get of 1,000 short keys holds 330 KB of the buffers while it waits.
 
 **Test.** `MultiGetBudgetTest`, which failed before the fix.

@@ -225,13 +225,14 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [305](305-idle-copies-lack-an-added-site.md) | An idle site on disk copies from before a `site add` never reaches the added site | fixed |
 | [306](306-export-checkpoint-without-directory-sync.md) | An export renamed its files without syncing their directory | fixed |
 | [307](307-multi-gets-refuse-each-other.md) | Large multi-gets were all refused, and none got a record | fixed |
+| [308](308-busy-connection-stays-refused.md) | After one stall, a busy Redis connection's writes were refused without end | fixed |
 
 ## Leads
 
 Suspicions from reading, or seen once. None has been shown or refuted, unless it says so.
 
 - **Queue.** The backlog limit counts uncompressed bytes, and so refuses compressible writes early (seen once). It counts a shared file system once for each queue node. A drain while a host is down can put two of three copies on one host (seen once).
-  `node add` can report a stable site with three voters among five nodes, one of them down (seen once). A storage node that starts over 3 s after its peer is no witness of a rollback.
+  `node add` can report a stable site with three voters among five nodes, one of them down (seen once). A storage node that starts over 3 s after its peer is no witness of a rollback. The counts of confirmations may hide appends from a standby after space is back.
 - **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). With one replica, a lone site that adds a second may delete no expired record meanwhile. Under a flood, imports starve, which can cause copies (seen).
   When no node could connect to one node, both it and the others reported leaders, and all were ready (seen twice; no write failed).
 - **Clients.** At full buffers, a read that has only a command's header may close a Redis connection. During a cut, a refused `MGET` of a local and a remote key refuses pipelined writes to the local one. Spring Session, which the manual does not name, needs `RENAME`.
@@ -240,3 +241,4 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
   A CSV file that is cut within its last cell is imported (seen once), as are `sqlcmd`'s row of dashes and a final Ctrl-Z. An import's receipt is checked only at the start.
 - **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `IncarnationGuard.hasAnswered` may accept a removed site's answer after a power loss. A lone site on copies from before its first `site add` may serve behind a cut.
   `lineal status` exits with 1 for a site that was taken over, until it rejoins or is removed (seen once).
+  `site add` gives up the ID of a waiting site whose nodes are down. A site that was removed and added again under its name may disturb the placement of a site on older disk copies.

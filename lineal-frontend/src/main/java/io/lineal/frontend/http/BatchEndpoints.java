@@ -65,7 +65,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
       results.add(
           records
               .read(request.caller(), key, options, session)
-              .thenApply(record -> admitRecord(record, resultBytes))
+              .thenApply(record -> admitRecord(record, resultBytes, request.caller()))
               .thenApplyAsync(
                   record -> formatRecord(record, json, request.caller()), request.worker())
               .exceptionally(failure -> formatFailure(key, failure, request.caller())));
@@ -107,8 +107,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
   }
 
   /** Counts a record on arrival, so that those beyond the limit are not retained. */
-  private static VersionedRecord admitRecord(VersionedRecord record, AtomicLong resultBytes) {
+  private static VersionedRecord admitRecord(
+      VersionedRecord record, AtomicLong resultBytes, Caller caller) {
     if (resultBytes.addAndGet(record.getEncoding().length) > MAX_RESULT_BYTES) {
+      caller.results().releaseBytes(record.getEncoding().length);
       throw new Problem(
           SERVICE_UNAVAILABLE,
           "response_too_large",

@@ -53,7 +53,13 @@ final class RefusedWrites {
 
     boolean affectsWrite(Arrival arrival) {
       return (!sent || arrival.receivedNanos() - sentNanos <= 0)
-          && (!origin.sent || arrival.receivedNanos() - origin.sentNanos <= MAX_REPETITION_NANOS);
+          && (!origin.sent || mayRepeatOrigin(arrival));
+    }
+
+    /** While the socket has a backlog, only {@code earliestNanos} advances. */
+    private boolean mayRepeatOrigin(Arrival arrival) {
+      return arrival.receivedNanos() - origin.sentNanos <= MAX_REPETITION_NANOS
+          && arrival.earliestNanos() - origin.sentNanos <= MAX_REPETITION_NANOS;
     }
   }
 

@@ -32,4 +32,22 @@ final class MultiGetBudgetTest {
       assertThat(http.readToEnd()).contains(value, "overloaded");
     }
   }
+
+  /** The records have 80 MB, of which the response takes 16 MiB. */
+  @Test
+  void recordsBeyondTheResponseLimitTakeNoBudget() throws IOException {
+    String body = "{\"keys\":[" + String.join(",", Collections.nCopies(400, "\"a\"")) + "]}";
+    try (TestNode node =
+            new TestNode(Settings.DEFAULTS, new ConnectionLimits(8, 64 << 20, TIMEOUT, TIMEOUT));
+        TestSocket http = new TestSocket(node.getConfig(0).httpPort())) {
+      node.getSite().update("a", Map.of("f", "x".repeat(200_000)));
+
+      http.send(
+          "POST /v1/multi-get HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+
+      assertThat(http.readToEnd().replace("x", ""))
+          .contains("response_too_large")
+          .doesNotContain("overloaded");
+    }
+  }
 }
