@@ -30,7 +30,7 @@ No answer was wrong, no leader was replaced, and all ten replicas agreed after e
 
 **No window of 10 s met the limits.** The slowest requests follow the work: the site with 30% of the users had a local read p99 of 43 ms, and the one with 10% had 29 ms.
 In the nodes' lists of slow requests, the main wait was the queue's commit or another site, never a disk read or queueing. The slowest commit took 101 ms.
-The tail also came in periods: the p99 of 5 s ranged from about 15 to 125 ms. In the worst, the generator was late too, by up to 42 ms, so the whole machine was slow. The host and the samplers are candidates; I did not separate them.
+The tail also came in periods: the p99 of 5 s ranged from about 15 to 125 ms. In those periods the generator was late too, with a p99 of up to 53 ms, so the whole machine was slow. The host and the samplers are candidates; I did not separate them.
 
 ## How the limits were counted
 
