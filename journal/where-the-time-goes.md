@@ -3,6 +3,7 @@
 One run of `858e1427`, with nothing tuned. It has the full 2 million records and 600 s, but **not the full rate**: it was offered 400,000 operations/s, and then the goal of 2,150,000 for 20 s.
 **No cluster of machines was available.** All 25 nodes, the WAN proxy and the generator shared one virtual machine with 32 vCPUs of an AMD EPYC and one disk, so a "machine" below is one of the ten storage nodes.
 The host stole 2.4% of the CPU time at 400,000/s, which makes that phase disturbed, and 0.6% in the overload.
+A small test cluster also ran on the machine, by mistake, during the last 66 s at 400,000/s, the audit and the overload.
 
 ```text
 bin/lineal cluster start --directory D --set queue.retention_size=512MiB
@@ -30,7 +31,7 @@ No answer was wrong, no leader was replaced, and all ten replicas agreed after e
 
 **No window of 10 s met the limits.** The slowest requests follow the work: the site with 30% of the users had a local read p99 of 43 ms, and the one with 10% had 29 ms.
 In the nodes' lists of slow requests, the main wait was the queue's commit or another site, never a disk read or queueing. The slowest commit took 101 ms.
-The tail also came in periods: the p99 of 5 s ranged from about 15 to 125 ms. In those periods the generator was late too, with a p99 of up to 53 ms, so the whole machine was slow. The host and the samplers are candidates; I did not separate them.
+The tail also came in periods: the p99 of 5 s ranged from about 15 to 125 ms. In those periods the generator was late too, with a p99 of up to 53 ms, so the whole machine was slow. One such period coincides with that test cluster. For the other, the host and the samplers are candidates.
 
 ## How the limits were counted
 
