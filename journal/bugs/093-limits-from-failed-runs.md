@@ -2,8 +2,8 @@
 
 State: open
 
-Fault checks found these cases, and the manual then listed them as limits. **None has a test that is expected to fail, only one was run again, and no new fix was attempted.**
-They depend on cold JVMs, busy CPUs or slow disks of real processes, so a test of them could pass by chance.
+Fault checks found these cases, and the manual then listed them as limits. **Only one was run again on real processes, and no new fix was attempted.**
+They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expected to fail are simulations.
 
 | Case | Run | Source |
 | --- | --- | --- |
@@ -15,3 +15,13 @@ They depend on cold JVMs, busy CPUs or slow disks of real processes, so a test o
 
 This case alone was run again, and was not reproduced. `lineal check --scenario slow-queue-node --sites 3 --duration 1` passed its limit of 2 s with seeds 2 and 3, once each, at load averages above 120.
 The failed runs precede the [pauses in the filling of a spare](../queue-protocol.md#a-slow-node-that-fills-a-spare-segment). The manual's limit stays: a disk that is needed for the majority and is slower than the writes must delay them.
+
+`LedgerScenarioTest.commitsWithinTwoSecondsWhenANodeWithVerySlowSyncsBecomesNeeded` is expected to fail. One sync takes 1.2 s, and an entry waits for two, so the writer fails after 2 s.
+That simulation has no spare segments, so it shows the limit, but not the suspected cause of the failed runs.
+
+## A restarted site
+
+`ColdSiteScenarioTest.restartedSiteServesOrRefusesEveryWrite` is expected to fail. A site whose threads take 20 ms for a change serves five forwarded writes a second, but times some of them out after a restart with a backlog of 500 imports.
+With a backlog of 1,000 and five local writes a second as well, no write had an unknown outcome at 2 ms for a change. Of 200, 15 had one at 5 ms, 19 at 10 ms and 43 at 20 ms, and none without the restart.
+
+An added site and a rolling restart have no test of their own. I did not try them in the simulator, which has no cold JVM.

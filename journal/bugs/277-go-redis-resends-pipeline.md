@@ -1,6 +1,6 @@
 # 277. go-redis applied the writes of a pipeline four times
 
-State: fixed
+State: partly fixed
 
 Found by a model tester of the clients.
 
@@ -16,6 +16,7 @@ Found by a model tester of the clients.
 
 **What remains.** A go-redis without a name is missed if its pipeline arrives in parts, of which the first has no write and ends exactly with a command: the node has then seen the same bytes as for a complete pipeline of reads.
 So is one on a cluster port whose first command is a `Do` with a name in upper case.
+`RedisRetryTest.invitesNoResendOfAPipelineThatArrivesInParts` and `invitesNoResendOfAPipelineThatBeginsInUpperCase` are expected to fail.
 
 **Cost.** go-redis no longer repeats a refused command by itself. Nor does an ioredis that names no library, in the case above.
 

@@ -1,6 +1,6 @@
 # 280. Full buffers closed a Redis connection, and its client resent an applied write
 
-State: fixed
+State: partly fixed
 
 Found by a model tester of the clients.
 
@@ -17,6 +17,7 @@ Input that arrived while the budget was full ended its connection too, after one
 A client that never reads is still disconnected by the stall timeout.
 
 **What remains.** A command without arguments, or an incomplete inline one, still ends a connection that exceeds its 32 KiB while the budget is full. `MULTI` and `EXEC` cannot be skipped, or the commands between them would run.
+`ConnectionLimitsTest.answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed` and `answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed` are expected to fail.
 
 **Cost.** The replies to writes can exceed the budget by their framing.
 

@@ -1,6 +1,6 @@
 # 282. A planned stop cut a long Redis pipeline, which its client would resend whole
 
-State: fixed
+State: partly fixed
 
 A model tester of the clients suspected it from reading the fix of [bug 35](035-restart-cuts-busy-redis-connection.md).
 
@@ -13,6 +13,7 @@ Both builds had [an attempt that was later undone](276-pipeline-to-one-key-is-re
 The first version did so for every client, and a model tester showed that a restart then failed 76,733 reads of a busy ioredis. Clients that name themselves ioredis, Lettuce or node-redis are now exempt.
 
 **What remains.** A pipeline whose next part is still on its way at that moment, or that is still arriving after those 2 s. The process must exit, and the node cannot tell where a pipeline ends ([bug 87](087-redis-resend-and-incr-on-hash.md)).
+`DrainTest.answersAPipelineWhoseNextPartIsStillOnItsWay` is expected to fail; the second case has no test of its own.
 
 **Cost.** Another multiplexed client, with over 128 reads or 1,024 commands in flight, gets refusals for up to 2 s, where it used to reconnect and resend.
 

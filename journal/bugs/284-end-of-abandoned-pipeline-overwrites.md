@@ -13,7 +13,8 @@ Found by a model tester of the fixes. [Bug 25](025-paused-node-applies-abandoned
 Rejected on paper: summing the suspensions. A healthy stream of writes is suspended most of the time, and would be refused.
 
 **What remains.** A sender whose backlog the node serves with no command taking 2 s, such as a bulk load of different keys: its wait is invisible, like that in a client's own queue. So is a backlog beyond what the node refuses in that second,
-or one from a sender whose round trip exceeds a poll of about 20 ms. HTTP pipelines keep the rule of bug 25, whose expected failures cover all of these.
+or one from a sender whose round trip exceeds a poll of about 20 ms. HTTP pipelines keep the rule of bug 25.
+`ArrivalTrackerTest.chargesInputThatWaitedInTheSenderDuringManyShortSuspensions` is expected to fail for the first case. In the others the node sees a delayed write, as in bug 25's expected failures.
 
 **Cost.** Once a connection's backlog exceeds 2 s, its new writes can be refused for 1 s more, so a large `redis-cli --pipe` can get more refusals.
 

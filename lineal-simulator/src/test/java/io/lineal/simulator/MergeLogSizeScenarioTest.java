@@ -45,6 +45,12 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
       value = "Bug 196: a merge exceeds the limit while no survivor has the finalizer's writes",
       withExceptions = AssertionError.class)
   void mergeKeepsTheLimitAlthoughTheLogCannotBeTrimmed() {
+    long maxLogBytes = runSetUp(this::measureUntrimmableLogDuringTakeover);
+
+    assertThat(maxLogBytes).isLessThanOrEqualTo(MAX_LOG_BYTES);
+  }
+
+  private long measureUntrimmableLogDuringTakeover() {
     liveness.checkSitesServing();
     awaitVersion(update(1, KEY, "name"));
     liveness.checkConvergence();
@@ -52,8 +58,7 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
     cluster.network.stallStreams(1, 2, 600 * SECOND);
     awaitVersion(update(1, KEY, "email"));
     environment.loop.runFor(200 * SECOND); // The checkpoint of site 1 now covers that write.
-
-    assertThat(measureLogDuringTakeover()).isLessThanOrEqualTo(MAX_LOG_BYTES);
+    return measureLogDuringTakeover();
   }
 
   /** Returns the largest size of the finalizer's log in bytes. */

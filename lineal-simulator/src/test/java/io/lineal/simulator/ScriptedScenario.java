@@ -9,6 +9,7 @@ import io.lineal.core.format.Change;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Three sites of two replicas with no random faults, and the calls that scripts make on them. */
 abstract class ScriptedScenario {
@@ -83,11 +85,32 @@ abstract class ScriptedScenario {
   }
 
   Write createWrite(Key key, Operation operation, byte[] fields, int siteCount, int masterSite) {
+    return createWrite(key, operation, fields, siteCount, masterSite, TIMEOUT);
+  }
+
+  /** Returns an update with the timeout that a client has by default. */
+  Write createDefaultUpdate(Key key) {
+    return createWrite(
+        key,
+        Operation.UPDATE,
+        encodeField("name"),
+        /* siteCount= */ 1,
+        WriteRequest.AUTOMATIC_MASTER,
+        Limits.DEFAULT_TIMEOUT.toNanos());
+  }
+
+  private Write createWrite(
+      Key key,
+      Operation operation,
+      byte[] fields,
+      int siteCount,
+      int masterSite,
+      long timeoutNanos) {
     WriteRequest request =
         new WriteRequest(
             0,
             key,
-            environment.loop.getNanos() + TIMEOUT,
+            environment.loop.getNanos() + timeoutNanos,
             environment.random.nextLong(),
             operation,
             fields,
@@ -156,6 +179,18 @@ abstract class ScriptedScenario {
       node.crash();
       node.replaceDisk(new SimulatedDisk());
       node.start();
+    }
+  }
+
+  /**
+   * Runs the set-up of a test that is expected to fail. An assertion or a {@link Violation} in
+   * {@code setUp} must not count as the expected failure, so it becomes another exception.
+   */
+  static <T> T runSetUp(Supplier<T> setUp) {
+    try {
+      return setUp.get();
+    } catch (AssertionError failure) {
+      throw new IllegalStateException("the set-up of the test failed", failure);
     }
   }
 

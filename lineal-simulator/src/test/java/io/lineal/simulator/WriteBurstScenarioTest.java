@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** O7: site 1 forwards more writes in one burst than site 0 can take within their timeout. */
 class WriteBurstScenarioTest extends ScriptedScenario {
@@ -39,5 +40,30 @@ class WriteBurstScenarioTest extends ScriptedScenario {
     environment.loop.runFor(2 * TIMEOUT);
 
     assertThat(countsByStatus).doesNotContainKey(Status.UNKNOWN);
+  }
+
+  /** The master takes 100 writes within their timeout, and the sender's first window has 256. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 95: writes expire at a master that cannot take 256 within their timeout",
+      withExceptions = AssertionError.class)
+  void writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout() {
+    Map<Status, Integer> countsByStatus = runSetUp(this::submitBurstWithDefaultTimeout);
+
+    assertThat(countsByStatus).doesNotContainKey(Status.UNKNOWN);
+  }
+
+  private Map<Status, Integer> submitBurstWithDefaultTimeout() {
+    Map<Status, Integer> countsByStatus = new EnumMap<>(Status.class);
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      cluster.replyChecker.submitWrite(
+          cluster.selectLeader(1),
+          createDefaultUpdate(Key.of("user" + index)),
+          reply -> countsByStatus.merge(reply.status(), 1, Integer::sum));
+      environment.loop.runFor(SECOND / (30 * CAPACITY_PER_SECOND));
+    }
+    environment.loop.runFor(TIMEOUT);
+    assertThat(countsByStatus).containsKey(Status.OK);
+    return countsByStatus;
   }
 }

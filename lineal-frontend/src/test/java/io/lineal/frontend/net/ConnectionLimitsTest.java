@@ -203,6 +203,42 @@ final class ConnectionLimitsTest {
     }
   }
 
+  /** The pause makes the first read exceed the connection's 32 KiB. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 280: a command without arguments ends a connection while the buffers are full",
+      withExceptions = AssertionError.class)
+  void answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed() throws Exception {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      node.pauseEventLoops(
+          Duration.ZERO,
+          () -> {
+            socket.send(TestSocket.encodeCommand("PING").repeat(1000));
+            return true;
+          });
+      socket.shutdownOutput();
+
+      assertThat(socket.readToEnd().lines().count()).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 280: an incomplete inline command ends a connection while the buffers are full",
+      withExceptions = AssertionError.class)
+  void answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed() throws IOException {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send("ECHO " + "x".repeat(40_000));
+      String firstReply = socket.readReply();
+      socket.send("\r\nPING\r\n");
+      socket.shutdownOutput();
+
+      assertThat(firstReply + socket.readToEnd()).contains("+PONG");
+    }
+  }
+
   /**
    * Each reply is a hundred times its record. The first makes the channel unwritable, because the
    * client reads only after the second has been encoded.

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DrainTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -127,6 +128,26 @@ final class DrainTest {
 
         assertThat(socket.readToEnd().lines()).hasSize(1501).startsWith(":1");
         assertThat(multiplexed.readToEnd()).doesNotContain("REFUSED");
+      } finally {
+        drain.cancel(true);
+      }
+    }
+  }
+
+  /** The client would resend the first write, because the second has no reply. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 282: a planned stop cuts a pipeline whose next part is still on its way",
+      withExceptions = AssertionError.class)
+  void answersAPipelineWhoseNextPartIsStillOnItsWay() throws IOException {
+    try (TestNode node = new TestNode();
+        TestSocket socket = new TestSocket(node.getConfig(0).respPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      socket.send(TestSocket.encodeCommand("INCR", "k") + "*2\r\n$4\r\nINCR\r\n");
+      socket.readReply();
+      Future<?> drain = startDrain(executor, node, Duration.ZERO);
+      try {
+        assertThat(socket.readToEnd()).startsWith("-REFUSED");
       } finally {
         drain.cancel(true);
       }

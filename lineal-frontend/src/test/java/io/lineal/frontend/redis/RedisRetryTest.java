@@ -194,6 +194,31 @@ final class RedisRetryTest {
     assertThat(socket.readReplies(2).getFirst()).startsWith("-TRYAGAIN");
   }
 
+  /** go-redis would send the pipeline again after {@code TRYAGAIN}, with its applied write. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 277: an unnamed go-redis is missed if its first command is in upper case",
+      withExceptions = AssertionError.class)
+  void invitesNoResendOfAPipelineThatBeginsInUpperCase() throws IOException {
+    socket.send("RECORD.GET a ATLEAST 9\r\nincr b\r\n");
+
+    assertThat(socket.readReplies(2).getFirst()).doesNotStartWith("-TRYAGAIN");
+  }
+
+  /** The test stands in for a network that delays the write until the read has its reply. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 277: an unnamed go-redis is missed if the first part of its pipeline only reads",
+      withExceptions = AssertionError.class)
+  void invitesNoResendOfAPipelineThatArrivesInParts() throws IOException {
+    try (TestSocket unnamed = new TestSocket(node.getConfig(0).respPort())) {
+      String firstReply = unnamed.call("record.get a atleast 9");
+      unnamed.call("incr b");
+
+      assertThat(firstReply).doesNotStartWith("-TRYAGAIN");
+    }
+  }
+
   @Test
   void repeatedRefusalCoversItsOtherKeys() throws IOException {
     refuseNextWrite();
