@@ -11,4 +11,4 @@ If the failed command was that of the higher ID, it had also registered that ID 
 
 **Fix.** At such a site, `NodeAdmin` asks all nodes in turn. `site add` refuses at once while a waiting site with a lower ID is not registered.
 
-**Tests.** `SiteMembershipAdminTest.siteIsAddedOnlyAfterAWaitingSiteWithALowerId`. The first part was checked only by the tester's script, on real processes.
+**Tests.** `SiteMembershipAdminTest.siteIsAddedOnlyAfterAWaitingSiteWithALowerId` and `NodeAdminTest.asksAllNodesInTurnAtASiteThatHasNotJoined`.

@@ -1,5 +1,6 @@
 package io.lineal.admin;
 
+import static io.lineal.admin.Proxies.createProxy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +9,6 @@ import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
 import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -77,9 +76,5 @@ class SiteAdminTest {
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     return new SiteAdmin(client, Duration.ofMinutes(1), _ -> {});
-  }
-
-  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 }

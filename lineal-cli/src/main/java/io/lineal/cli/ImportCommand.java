@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -84,7 +85,10 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
           "Also replace the records of an earlier import that no client has written since.")
   private boolean overwrite;
 
+  private @Nullable ImportReceipt receipt;
+  private Duration tombstoneRetention = Duration.ZERO;
   private boolean hasReceipt;
+  private boolean skipsRemainingRows;
 
   @Override
   int runWith(LinealClient client) throws IOException {
@@ -95,12 +99,15 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
                 admin.fetchDrainedSites().stream())
             .toList();
     int defaultSite = selectDefaultSite(client, unavailableSites);
-    ImportReceipt receipt =
+    receipt =
         isStandardStream()
             ? null
             : ImportReceipt.read(Path.of(fileName), keyColumn, client.awaitClusterId());
-    if (receipt != null && receipt.isOlderThan(admin.fetchTombstoneRetention())) {
-      return skipLateRepeat(receipt);
+    if (receipt != null) {
+      tombstoneRetention = admin.fetchTombstoneRetention();
+      if (receipt.isLateRepeat(tombstoneRetention)) {
+        return skipLateRepeat(receipt);
+      }
     }
     BulkImporter importer =
         new BulkImporter(
@@ -111,7 +118,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     boolean complete;
     try (InputStream input =
         isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {
-      complete = importInput(importer, input, receipt);
+      complete = importInput(importer, input);
     }
     BulkImporter.Progress progress = importer.getProgress();
     printResult(progress, List.of(complete ? formatCounts(progress) : formatProgress(progress)));
@@ -126,8 +133,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   /** After a complete import, each key exists or was deleted, so a repeat has nothing to insert. */
+  private boolean mayHaveRowsToWrite(ImportReceipt receipt) {
+    return overwrite || receipt.getRowCount().isEmpty();
+  }
+
   private int skipLateRepeat(ImportReceipt receipt) throws IOException {
-    if (overwrite || receipt.getRowCount().isEmpty()) {
+    if (mayHaveRowsToWrite(receipt)) {
       throw new IOException(fileName + " is not imported again: " + receipt.describeAge());
     }
     printMessage(fileName + ": all rows are skipped: " + receipt.describeAge());
@@ -165,6 +176,19 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     printProgress(() -> formatProgress(progress));
   }
 
+  /** A repeat that starts within the retention can outlast it. */
+  @Override
+  public boolean permitsWrite() throws IOException {
+    if (!skipsRemainingRows && receipt != null && receipt.isLateRepeat(tombstoneRetention)) {
+      if (mayHaveRowsToWrite(receipt)) {
+        throw new IOException("the remaining rows are not imported: " + receipt.describeAge());
+      }
+      printMessage(fileName + ": the remaining rows are skipped: " + receipt.describeAge());
+      skipsRemainingRows = true;
+    }
+    return !skipsRemainingRows;
+  }
+
   /** A drained site takes no records, so the cluster chooses their master as for any insert. */
   private int selectDefaultSite(LinealClient client, List<Integer> unavailableSites) {
     int site =
@@ -174,8 +198,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     return unavailableSites.contains(site) ? WriteRequest.AUTOMATIC_MASTER : site;
   }
 
-  private boolean importInput(
-      BulkImporter importer, InputStream input, @Nullable ImportReceipt receipt) {
+  private boolean importInput(BulkImporter importer, InputStream input) {
     try {
       RowReader reader = createReader(input);
       hasReceipt = receipt != null && writeReceipt(receipt);

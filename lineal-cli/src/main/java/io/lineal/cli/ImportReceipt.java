@@ -23,6 +23,7 @@ final class ImportReceipt {
   private static final int FORMAT_VERSION = 1;
 
   private final Path path;
+  private final boolean isRepeat;
   private Contents contents;
 
   /**
@@ -37,8 +38,9 @@ final class ImportReceipt {
       long startEpochMillis,
       @Nullable Long rowCount) {}
 
-  private ImportReceipt(Path path, Contents contents) {
+  private ImportReceipt(Path path, boolean isRepeat, Contents contents) {
     this.path = path;
+    this.isRepeat = isRepeat;
     this.contents = contents;
   }
 
@@ -64,11 +66,14 @@ final class ImportReceipt {
     Contents earlier = Files.exists(path) ? readContents(path) : null;
     if (earlier == null || !sha256.equals(earlier.sha256())) {
       return new ImportReceipt(
-          path, new Contents(FORMAT_VERSION, sha256, keyColumn, System.currentTimeMillis(), null));
+          path,
+          /* isRepeat= */ false,
+          new Contents(FORMAT_VERSION, sha256, keyColumn, System.currentTimeMillis(), null));
     }
     Long rowCount = keyColumn.equalsIgnoreCase(earlier.keyColumn()) ? earlier.rowCount() : null;
     return new ImportReceipt(
         path,
+        /* isRepeat= */ true,
         new Contents(FORMAT_VERSION, sha256, keyColumn, earlier.startEpochMillis(), rowCount));
   }
 
@@ -82,9 +87,9 @@ final class ImportReceipt {
     }
   }
 
-  /** Returns true if a key that was deleted after the first import may have been purged. */
-  boolean isOlderThan(Duration tombstoneRetention) {
-    return getStartTime().plus(tombstoneRetention).isBefore(Instant.now());
+  /** Returns true if a key that was deleted after an earlier import may have been purged by now. */
+  boolean isLateRepeat(Duration tombstoneRetention) {
+    return isRepeat && getStartTime().plus(tombstoneRetention).isBefore(Instant.now());
   }
 
   /** Returns the number of rows, if an earlier run has processed all of them. */

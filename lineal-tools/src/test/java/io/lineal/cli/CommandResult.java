@@ -12,8 +12,11 @@ import java.util.stream.Stream;
 /** The outcome of one {@code lineal} command, run in this process. */
 record CommandResult(int exitCode, String output, String errors) {
   static CommandResult runCommand(Object... arguments) {
+    return runWithErrorWriter(new StringWriter(), arguments);
+  }
+
+  static CommandResult runWithErrorWriter(StringWriter errors, Object... arguments) {
     StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
     String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     int exitCode =
         Lineal.createCommandLine(Lineal.createRootCommand(words))

@@ -52,6 +52,15 @@ public final class BulkImporter {
     void onWarning(long lineNumber, String message);
 
     void onProgress(Progress progress);
+
+    /**
+     * Is called before each write. Returns false to count its row as skipped instead.
+     *
+     * @throws IOException to stop the import
+     */
+    default boolean permitsWrite() throws IOException {
+      return true;
+    }
   }
 
   private final LinealClient client;
@@ -119,6 +128,10 @@ public final class BulkImporter {
     int masterSite = selectMasterSite(row.masterSite(), lineNumber);
     Write write =
         Write.replace(fields).withExpiryTime(row.expiryTime()).ifImportable(settings.overwrite());
+    if (!listener.permitsWrite()) {
+      skippedCount++;
+      return;
+    }
     window.submit(
         key,
         masterSite == WriteRequest.AUTOMATIC_MASTER ? write : write.withMasterSite(masterSite),

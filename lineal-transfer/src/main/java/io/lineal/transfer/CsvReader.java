@@ -46,6 +46,7 @@ public final class CsvReader implements RowReader {
   /** A writer that quotes the header also quotes cells that do not need it. */
   private final boolean isHeaderQuoted;
 
+  private boolean isAfterHeader = true;
   private boolean isLastRowExact;
   private boolean hasEnclosingQuotes;
   private boolean hasLiteralQuotes;
@@ -53,7 +54,7 @@ public final class CsvReader implements RowReader {
   private @Nullable String quoteAmbiguity;
 
   private CsvReader(Reader input, CsvDialect dialect, String keyColumn) throws IOException {
-    this.cellReader = new CellReader(input, dialect);
+    this.cellReader = new CellReader(new EofMarkerFilter(input), dialect);
     this.dialect = dialect;
     this.keyColumn = keyColumn;
     this.headerCells = Objects.requireNonNull(cellReader.readCells());
@@ -109,12 +110,18 @@ public final class CsvReader implements RowReader {
     if (cells == null) {
       return null;
     }
+    boolean followsHeader = isAfterHeader;
+    isAfterHeader = repeatedHeaders.isSameHeader(cells);
     if (cells.size() != header.size()) {
       throw new IllegalArgumentException(
           "the row has " + cells.size() + " cells; the header has " + header.size());
     }
-    if (repeatedHeaders.isSameHeader(cells)) {
+    if (isAfterHeader) {
       throw new IllegalArgumentException("the row repeats the header");
+    }
+    if (followsHeader && isHeaderUnderline(cells)) {
+      throw new IllegalArgumentException(
+          "the row is a line of dashes under the header, as sqlcmd writes; remove it, or quote its key if it is a record");
     }
     isLastRowExact = isExact(cells);
     Map<String, String> columns = new LinkedHashMap<>();
@@ -171,6 +178,16 @@ public final class CsvReader implements RowReader {
               firstEnclosedLine),
           e);
     }
+  }
+
+  /** Returns true if each cell is unquoted dashes, at least as long as its column's name. */
+  private boolean isHeaderUnderline(List<String> cells) {
+    return IntStream.range(0, cells.size())
+        .allMatch(
+            index ->
+                !cellReader.isQuoted(index)
+                    && cells.get(index).length() >= header.get(index).length()
+                    && cells.get(index).chars().allMatch(character -> character == '-'));
   }
 
   /** A row with an encoding means every character as it stands. */

@@ -12,8 +12,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +124,30 @@ final class BulkExporterTest {
     assertThatThrownBy(() -> createExporter("name").exportToFile(file, true))
         .hasMessageContaining("needs --partial");
     assertThat(partial.exportToFile(file, true)).isEqualTo(1);
+  }
+
+  @Test
+  void syncsTheDirectoryAfterEachChangeOfItsEntries(@TempDir Path recordingDirectory)
+      throws IOException {
+    client.replace("user", Map.of("name", "Ada"));
+    Path recordingFile = recordingDirectory.resolve("syncs.jfr");
+
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      createExporter("name").exportToFile(directory.resolve("users.csv"), false);
+      recording.dump(recordingFile);
+    }
+
+    // The old checkpoint is deleted; the partial file, the checkpoint and the result are renamed.
+    assertThat(
+            RecordingFile.readAllEvents(recordingFile).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> String.valueOf(event.getString("path")))
+                .filter(path -> path.startsWith(directory.toString()))
+                .map(path -> path.equals(directory.toString()) ? "directory" : "file"))
+        .containsSubsequence(
+            "directory", "file", "directory", "file", "directory", "file", "directory");
   }
 
   private BulkExporter createExporter(String fieldName) {

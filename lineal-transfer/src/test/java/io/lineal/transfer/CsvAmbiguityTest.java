@@ -106,6 +106,54 @@ class CsvAmbiguityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Ada\032", "Ada\r\n\032", "\"Ada\"\032"})
+  void dropsAFinalCtrlZ(String ending) throws IOException {
+    CsvReader reader = openCsv("key,name\r\nuser:1," + ending, Quotes.AUTO);
+
+    assertThat(requireNonNull(reader.readRow()).fields()).isEqualTo(Map.of("name", "Ada"));
+    assertThat(reader.readRow()).isNull();
+  }
+
+  /** The value is longer than any buffer, so some reads end with a Ctrl-Z. */
+  @ParameterizedTest
+  @ValueSource(strings = {"%s\n", "\"%s\"", "%s\032"})
+  void keepsEveryOtherCtrlZ(String ending) throws IOException {
+    String value = "\032".repeat(100_000);
+    CsvReader reader = openCsv("key,name\nuser:1," + ending.formatted(value), Quotes.AUTO);
+
+    assertThat(requireNonNull(reader.readRow()).fields()).isEqualTo(Map.of("name", value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"---,----", "------,----------"})
+  void rejectsOnlyTheDashesUnderAHeader(String dashes) throws IOException {
+    String part = "key,name\n" + dashes + "\nuser:1,Ada\n";
+    CsvReader reader = openCsv(part + part, Quotes.AUTO);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(reader::readRow)
+        .withMessageContaining("dashes");
+    assertThat(requireNonNull(reader.readRow()).key()).isEqualTo("user:1");
+    assertThatIllegalArgumentException()
+        .isThrownBy(reader::readRow)
+        .withMessageContaining("repeats");
+    assertThatIllegalArgumentException()
+        .isThrownBy(reader::readRow)
+        .withMessageContaining("dashes");
+    assertThat(requireNonNull(reader.readRow()).key()).isEqualTo("user:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-,-", "---,", "---,Ada", "user:1,----", "\"---\",----", "a,b\n---,----"})
+  void readsOtherRowsWithDashes(String rows) throws IOException {
+    CsvReader reader = openCsv("key,name\n" + rows + "\n", Quotes.AUTO);
+
+    for (String row : rows.lines().toList()) {
+      assertThat(row).contains(requireNonNull(reader.readRow()).key());
+    }
+  }
+
   private static CsvReader openCsv(String text, Quotes quotes) throws IOException {
     return CsvReader.open(new ByteArrayInputStream(text.getBytes(UTF_8)), Row.KEY, null, quotes);
   }
