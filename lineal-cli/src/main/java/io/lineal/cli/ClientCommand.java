@@ -37,6 +37,11 @@ abstract class ClientCommand implements Callable<Integer> {
   /** Returns the exit code. An {@link IllegalArgumentException} is reported as a usage error. */
   abstract int runWith(LinealClient client) throws IOException, InterruptedException;
 
+  /**
+   * Adds the token of the command's session, if it has one, to the report of a failed condition.
+   */
+  void addSessionToken(Map<String, Object> document) {}
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     var _ = cluster.readSeeds();
@@ -87,6 +92,7 @@ abstract class ClientCommand implements Callable<Integer> {
       case ConditionFailedException mismatch -> {
         document.put("error", "condition_failed");
         document.put("version", mismatch.getVersion());
+        addSessionToken(document);
       }
       case RefusedException _ -> document.put("error", "refused");
       case UnknownOutcomeException _ -> document.put("error", "unknown_outcome");

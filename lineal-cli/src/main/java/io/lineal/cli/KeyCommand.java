@@ -4,6 +4,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Session;
 import io.lineal.protocol.Key;
 import java.io.IOException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,11 +23,20 @@ abstract class KeyCommand extends ClientCommand {
       description = "Continue the session whose token an earlier --json result contained.")
   private @Nullable String token;
 
+  private @Nullable Session session;
+
   abstract int runInSession(LinealClient client, Session session, Key key) throws IOException;
 
   @Override
   final int runWith(LinealClient client) throws IOException {
-    Session session = token == null ? client.createSession() : client.restoreSession(token);
+    session = token == null ? client.createSession() : client.restoreSession(token);
     return runInSession(client, session, encoding.parseKey(keyText));
+  }
+
+  @Override
+  final void addSessionToken(Map<String, Object> document) {
+    if (session != null) {
+      document.put("session", session.getToken().encode());
+    }
   }
 }

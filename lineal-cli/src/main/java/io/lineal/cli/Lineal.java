@@ -147,6 +147,7 @@ public final class Lineal {
     return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false) // Keys and values may start with '@'.
+        .setPosixClusteredShortOptionsAllowed(false) // Or the key "-h3kQ" would ask for help.
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .registerConverter(Address.class, createConverter(Address::parse))
         .setExecutionExceptionHandler(Lineal::reportFailure);

@@ -93,6 +93,27 @@ final class RecordCommandsTest {
   }
 
   @Test
+  void failedConditionReturnsATokenWithItsVersion() throws IOException {
+    String token = runCommand("set", "shown", "a=1", "--json").parseJson().get("session").asText();
+
+    JsonNode mismatch = runCommand("set", "shown", "a=2", "--if-absent", "--json").parseJson();
+
+    assertThat(mismatch.path("error").asText()).isEqualTo("condition_failed");
+    assertThat(mismatch.path("session").asText()).isEqualTo(token);
+  }
+
+  @Test
+  void keyThatStartsLikeAShortOptionNeedsTheEndOfOptions() {
+    for (String key : List.of("-h3kQ9", "-V3kQ9", "-hV")) {
+      assertThat(runCommand("delete", key).exitCode()).as(key).isEqualTo(2);
+      CommandResult result =
+          CommandResult.runCommand(
+              "set", "--directory", cluster.getDirectory(), "--timeout", "10s", "--", key, "a=1");
+      assertThat(result.assertSuccess().output()).startsWith(key);
+    }
+  }
+
+  @Test
   void incrementsAndSetsIfAbsentFromBothSites() throws IOException {
     assertThat(runCommand("increment", "post", "likes").out()).contains("value 1");
     Result remote =
