@@ -11,11 +11,17 @@ Forced simulator seeds found these cases ([salvage](../salvage.md#limits)). None
 | A lone site cannot drop two added sites that are lost | Fixed. `StalledRecoveryScenarioTest.loneSiteDropsTwoAddedSitesThatAreLost` and `loneSiteAddsTwoSitesThatAreOrderedAtOnce` |
 | By reference, a cluster's last site stays incomplete | Fixed. `StalledRecoveryScenarioTest.loneSiteThatHasLostTheImportsOfRemovedSitesBecomesReadable` |
 | By reference, a site on old disks stays `EXPORTING`, because all other sites have lost its imports | Open for logs of earlier releases. `StalledRecoveryScenarioTest.rebuildFromOldDisksEndsIfAllOtherSitesHaveLostTheirImports` is expected to fail |
-| By reference, a takeover ends, but the survivors stay incomplete, because all have lost imports of a removed site | Open for logs of earlier releases. Forced seed 9210008 showed it once, and a rebuild would give those imports up (B11). No test, and no fix attempted |
+| By reference, a takeover ends, but the survivors stay incomplete, because all have lost imports of a removed site | Open for logs of earlier releases. Forced seed 9210008 showed it once, and a rebuild would give those imports up (B11). `StalledRecoveryScenarioTest.survivorsThatHaveLostTheImportsOfARemovedSiteBecomeReadable` is expected to fail |
 | Forced seed 8201985 never ends | Not reproduced: a seed names the same run only at one commit |
 
-No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open rows therefore need a log that an earlier release wrote by reference, and that is still untrimmed when the storage disks of every site are lost. I attempted no fix for them.
-In the first, the other sites cannot import the log's end without its trimmed start, so ending the wait would give up writes that only this log has.
+No node logs imports by reference any more ([bug 88](088-imports-by-reference-lose-writes.md)). The open rows therefore need a log that an earlier release wrote by reference, and that is still untrimmed when the storage disks of every site are lost.
+
+I built and ran one fix for each in the simulator, and kept neither, since both turn a stall into lost data:
+
+- **Ending the export** once all other sites are incomplete, and letting the old disks salvage. The rebuild ended, but the checker reported `logged write lost`: its lost range began at sequence 0, although the site's log was intact (S8).
+  The other sites cannot import the log's end without its trimmed start. Emptying the site and rebuilding it gives up the same writes, but by the operator's decision.
+- **Raising the survivors' cursors** past the removed site's references, as a lone site does. That passed the test above. With two keys that the removed site had inserted for other masters, the survivors became readable, and never converged.
+  Such an insert is logged in full only at its master. A merge between the survivors would still miss those of the site that was taken over, and only a rebuild reports such a loss.
 
 ## Two added sites
 

@@ -35,21 +35,36 @@ the healthy copy was replaced, and `verify --repair` deleted the last right one.
 | Always asking another site when no standby is current | An increment or a session's update would cross the WAN, which a cut-off site cannot do |
 | A derivation only in unchecked mutations | It saves disk reads, but trusts a standby that has copied from the suspect |
 
-**Limits.**
+**Fourth fix: rebuilds, feeds and restarts.** These three were limits, and each was reproduced in the simulator only.
 
-- A replica serves a copied record until its audit reaches it. The audit is not resumed after a restart, skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6).
-  It has no majority in a cluster of one or two sites, and only logs an error there. `verify` finds all of those.
-- A rebuild does not wait for the audit. If it takes one of its own site's records from a suspect, it reissues that content to every replica.
-- The feed event of an unchecked write has the suspect's whole record, at every site, and so has the backup increment that follows it.
-- A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms. G16 needs that write to succeed.
+- A rebuild reissued a record that it had taken from a suspect, which replaced the content at all six replicas. It now audits every record with two other sites first (`RebuildAuditor`), eight slot ranges at a time.
+  A range that gets no page for 20 s is skipped, because a salvage has no readable witness, and would wait for ever. Having the receivers keep their own content was rejected: a reissue does not name its previous version, and a wrong guess would drop a write.
+- The feed event of an unchecked write had the suspect's whole record, at every site. A replica whose own result differs now delivers only the written fields, as an update (`DisputedMutations`).
+  Delivering its own result was rejected: it cannot tell which of the two is the suspect, so that would only move the wrong event to another feed.
+- A restart forgot an unfinished audit. The checkpoint now records it.
+
+A majority at one site decided a dispute, which is [bug 310](310-one-site-decides-a-dispute.md).
+
+**Limits.** Each needs bad memory and a further condition. `verify` finds the first three. The named tests of `AlteredRecordScenarioTest` are expected to fail.
+
+| Limit | Why it stays | Test |
+| --- | --- | --- |
+| A replica serves a copied record until its audit reaches it | It could otherwise not become readable at a cut-off site (N3, G16) | `standbyIsNotReadableWithAnUnauditedCopy` |
+| With one or two sites, an audit only logs an error | The replicas of one site may share a copy; the version without that rule is described above | `standbyOfOneOfTwoSitesKeepsNoAlteredCopy` |
+| An audit skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6) | Not attempted | None |
+| A rebuild spreads the record if no majority at two other sites decides: with two sites, with three sites of one replica, or without witnesses | Nothing tells the right content, and the master must have one | `rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect` |
+| The feed has the suspect's whole record if the record expires, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event has no expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfAnExpiringRecordHasNoAlteredField`, for the first case |
+| A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | G16 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
+
+A takeover's reissue is not audited either. It covers records that only some survivors have, or logs by reference.
 
 **Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
 Every replica now reads the record from its disk for such a write, if it is not cached; that includes the moves of a drain, and I did not measure it. Plain updates, replacements and deletes pay nothing.
 A model tester measured increments of a 1 MB record when every replica rebuilt the record for each: the master's rate fell from 850 to 350 a second, and a catch-up took 9.0 s for 8,675 of them, against 0.8 s for 21,271.
 A replica that computes the same sum now patches the record in place again, after one copy of it; I did not measure that.
 A write no longer heals an altered replica at another site. Without a standby, explicit moves, multi-site updates and expiries take one more round trip between sites, and a master that reaches no replica keeps expired records on its disk.
-An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. There are four new peer messages, and a new optional part of a mutation.
+An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. A rebuild scans all records twice more, and once at each of two other sites, with 2 MiB in flight to each; I did not measure that. There are four new peer messages, and a new optional part of a mutation.
 
 **Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides; copies to a standby and to a rebuilt site. `DerivationTest`.
-`standbyOfOneOfTwoSitesKeepsNoAlteredCopy` is expected to fail; the other limits have no test.
+`rebuildReissuesNoRecordOfASuspect`, the two tests of feed events and `standbyAuditsItsCopyAfterARestart` failed before the fourth fix; `rebuildEndsIfNoWitnessAnswers` guards its wait.
 `ExpiryScenarioTest` expected a lone master to delete without a request. It now expects that of a cut-off site with a standby, and of a lone master at a `LATEST` read.

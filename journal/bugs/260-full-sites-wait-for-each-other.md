@@ -16,13 +16,14 @@ The site with the largest disks then has room for the backlogs of all, so it can
 Two other ways were rejected on paper. Trimming what only this site has checkpointed would end the deadlock, but acknowledged writes would no longer be in any queue. Importing from one origin only frees as much as it takes,
 so any waste adds up, as it did with two sites.
 
-A model tester then found a regression. A leader that took over during a cut had heard no site, so it counted the whole retained log as backlog, and refused every write. It now counts only its own epoch's writes.
+A model tester then found a regression. A leader that took over during a cut had heard no site, so it counted the whole retained log as backlog, and refused every write. A second version counted only its own epoch's writes, so each failover during a cut allowed another 1/n.
+Every entry and checkpoint now records the highest sequence that another site has, and a new leader counts from there. When a backlog ends, a barrier logs that, or a later leader would count it again.
 
 **Result.** In one run of each, two sites recovered 4 s after the heal, three sites 9 s, and five 13 s.
 
-**Cost.** A site that is cut off refuses writes earlier if its queue disks hold less than `queue.max_size` for each site. The disks of `docs/sizing.md` hold more. `queue_ledger_protocol` 2 has the capacity.
+**Cost.** A site that is cut off refuses writes earlier if its queue disks hold less than `queue.max_size` for each site. The disks of `docs/sizing.md` hold more. `queue_ledger_protocol` 2 has the capacity. `log_entry` 5 and `checkpoint` 5 have 8 more bytes.
 
-**Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. Each failover during a cut allows another 1/n, so failovers at several full sites can bring the deadlock back.
-Recording the imported sequence in the log would close that; it changes the entry format, and was not attempted. `QueueSpaceScenarioTest.newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor` is expected to fail; the other cases have no test.
+**Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. Those cases have no test.
+A leader still counts only its own writes if the last entry is of an earlier release, or if it has applied no entry since it copied from its predecessor.
 
-**Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, and `DiskFaultTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.
+**Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, `newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor`, `isolatedSiteCountsItsBacklogAfterARestartFromCheckpoints`, `newLeaderDoesNotCountTheBacklogOfAnEarlierCut`, and `DiskFaultTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.

@@ -5,11 +5,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageCodec;
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -17,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -117,14 +126,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
   @Test
   void standbyRepairsTheRecordThatItHasCopiedFromASuspect() {
-    Node standby = getStandby();
-    standby.crash();
-    insertManyRecords();
-    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
-    cluster.getNodes(0).forEach(Node::markSuspect);
-
-    restartWithEmptyDisks(List.of(standby));
-    waitUntil(() -> standby.getStatus().readable());
+    Node standby = copyToStandbyFromSuspect();
     assertThat(standby.getDisk().getValue(KEY)).isNotEqualTo(getRemoteRecord());
     environment.loop.runFor(60 * SECOND);
 
@@ -187,6 +189,145 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     environment.loop.runFor(120 * SECOND);
 
     assertThat(cluster.getNodes(0)).map(node -> node.getDisk().getValue(KEY)).containsOnly(intact);
+  }
+
+  @Test
+  void rebuildReissuesNoRecordOfASuspect() {
+    insertManyRecords();
+    alterRecord(cluster.selectLeader(2), AlteredRecordScenarioTest::alterField);
+    cluster.nodes.forEach(Node::markSuspect);
+    destroySiteZero();
+    Runnable releasePages = cluster.selectLeader(1).getStore().holdScanPages();
+
+    cluster.operator.rebuild(0);
+    waitUntil(() -> cluster.selectLeader(0).getDisk().getValue(KEY) != null);
+    assertThat(hasAlteredField(cluster.selectLeader(0))).isTrue();
+    releasePages.run();
+    environment.loop.runFor(120 * SECOND);
+
+    assertThat(RecordFormat.getVersion(getRemoteRecord(), 0))
+        .isGreaterThan(Membership.VERSION_STEP);
+    assertThat(cluster.nodes).noneMatch(AlteredRecordScenarioTest::hasAlteredField);
+  }
+
+  @Test
+  void rebuildEndsIfNoWitnessAnswers() {
+    // The pages that the witnesses send then match no request.
+    cluster.network.alterMessages(
+        (_, bytes) ->
+            MessageCodec.decode(bytes) instanceof Message.AuditRequest request
+                ? MessageCodec.encode(new Message.AuditRequest(0, request.base(), request.from()))
+                : bytes);
+    destroySiteZero();
+
+    rebuildSiteZero();
+
+    awaitVersion(update(0, KEY, "theme"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: a rebuild that only one other site can witness spreads the altered record",
+      withExceptions = AssertionError.class)
+  void rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect() {
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    alterRecord(cluster.selectLeader(1), AlteredRecordScenarioTest::alterField);
+    cluster.nodes.forEach(Node::markSuspect);
+    destroySiteZero();
+
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(120 * SECOND);
+
+    assertThat(cluster.getNodes(1)).anyMatch(node -> !hasAlteredField(node));
+  }
+
+  @Test
+  void feedEventOfAnUncheckedWriteHasNoAlteredField() {
+    replaceRecord();
+    liveness.checkConvergence();
+    cluster.getNodes(0).forEach(Node::markSuspect);
+    cluster.getNodes(0).forEach(node -> alterRecord(node, AlteredRecordScenarioTest::alterField));
+
+    List<ChangePage.Entry> entries = collectFeedEntries(() -> awaitVersion(moveKey(KEY, 2)));
+
+    assertThat(entries).map(ChangePage.Entry::kind).containsExactly(ChangePage.Kind.DELTA);
+    assertThat(FieldMerger.applyDelta(getRemoteRecord(), entries.getFirst().record(), 0))
+        .isEqualTo(getRemoteRecord());
+  }
+
+  @Test
+  void feedEventOfADisputedUpdateHasTheWrittenField() {
+    replaceRecord();
+    liveness.checkConvergence();
+    byte[] previous = getRemoteRecord();
+    alterRecord(cluster.selectLeader(1), AlteredRecordScenarioTest::alterField);
+    cluster.selectLeader(1).markSuspect();
+
+    List<ChangePage.Entry> entries =
+        collectFeedEntries(
+            () -> awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("theme"), 2)));
+
+    assertThat(entries).map(ChangePage.Entry::kind).containsExactly(ChangePage.Kind.DELTA);
+    assertThat(FieldMerger.applyDelta(previous, entries.getFirst().record(), 0))
+        .isEqualTo(cluster.selectLeader(2).getDisk().getValue(KEY));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: the feed event of an expiring record has the suspect's whole record",
+      withExceptions = AssertionError.class)
+  void feedEventOfAnExpiringRecordHasNoAlteredField() {
+    cluster.getNodes(0).forEach(Node::markSuspect);
+    cluster.getNodes(0).forEach(node -> alterRecord(node, AlteredRecordScenarioTest::alterField));
+
+    List<ChangePage.Entry> entries =
+        collectFeedEntries(() -> awaitVersion(update(0, KEY, "theme")));
+
+    assertThat(new String(entries.getFirst().record(), ISO_8859_1)).doesNotContain("valve");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: a copied record is served before its audit",
+      withExceptions = AssertionError.class)
+  void standbyIsNotReadableWithAnUnauditedCopy() {
+    Node standby = copyToStandbyFromSuspect();
+
+    assertThat(hasAlteredField(standby)).isFalse();
+  }
+
+  @Test
+  void standbyAuditsItsCopyAfterARestart() {
+    Node standby = copyToStandbyFromSuspect();
+    Runnable heal = cluster.network.isolateSite(0);
+    environment.loop.runFor(400 * SECOND);
+
+    standby.crash();
+    standby.start();
+    heal.run();
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(hasAlteredField(standby)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 103: a request deletes a record by its altered expiry time if no replica answers",
+      withExceptions = Violation.class)
+  void writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked() {
+    getStandby().crash();
+    Runnable heal = cluster.network.isolateSite(0);
+    environment.loop.runFor(5 * SECOND);
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterExpiryTime);
+
+    submitUpdate(0, KEY, _ -> {});
+    environment.loop.runFor(5 * SECOND);
+    heal.run();
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("password");
   }
 
   @Test
@@ -311,6 +452,38 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
     assertThat(getStandby().getDisk().getValue(KEY)).isEqualTo(getRemoteRecord());
     assertThat(replaceRecord()).isEqualTo(2);
+  }
+
+  private Node copyToStandbyFromSuspect() {
+    Node standby = getStandby();
+    standby.crash();
+    insertManyRecords();
+    alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
+    cluster.getNodes(0).forEach(Node::markSuspect);
+    restartWithEmptyDisks(List.of(standby));
+    waitUntil(() -> standby.getStatus().readable());
+    return standby;
+  }
+
+  /** Returns the entries that the feed of site 1 has for the writes of {@code action}. */
+  private List<ChangePage.Entry> collectFeedEntries(Runnable action) {
+    FeedCursor start = FeedCursor.parse(pullFeed(null).position(), 0, 1);
+    action.run();
+    environment.loop.runFor(SECOND);
+    return pullFeed(start).entries();
+  }
+
+  private ChangePage pullFeed(@Nullable FeedCursor position) {
+    List<ChangePage> pages = new ArrayList<>();
+    FeedSource.Pull pull =
+        new FeedSource.Pull(position, PullRequest.Start.END, pages::add, _ -> {});
+    cluster.selectLeader(1).run(replica -> replica.handlePull(pull));
+    waitUntil(() -> !pages.isEmpty());
+    return pages.getFirst();
+  }
+
+  private static boolean hasAlteredField(Node node) {
+    return new String(requireNonNull(node.getDisk().getValue(KEY)), ISO_8859_1).contains("valve");
   }
 
   /** They fill several pages, and exceed the leader's history. */

@@ -4,13 +4,13 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks of a site's queue fill before its log has reached its size limit. */
 class QueueSpaceScenarioTest extends ScriptedScenario {
@@ -111,9 +111,6 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 260: each failover during a cut allows another backlog",
-      withExceptions = AssertionError.class)
   void newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor() {
     insertKeyThrough(1);
     cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
@@ -123,6 +120,39 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
     environment.loop.runFor(10 * SECOND);
 
     assertThat(submitUpdates()).containsOnly(Status.QUEUE_FULL);
+  }
+
+  @Test
+  void isolatedSiteCountsItsBacklogAfterARestartFromCheckpoints() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
+    var _ = cluster.network.isolateSite(0);
+    var _ = submitUpdates();
+    environment.loop.runFor(400 * SECOND);
+    cluster.getNodes(0).forEach(Node::crash);
+    cluster.getNodes(0).forEach(Node::start);
+    environment.loop.runFor(10 * SECOND);
+    cluster.selectLeader(0).run(replica -> replica.handleCommand(new SiteCommand.Confirm()));
+    environment.loop.runFor(SECOND);
+
+    assertThat(submitUpdates()).containsOnly(Status.QUEUE_FULL);
+  }
+
+  @Test
+  void newLeaderDoesNotCountTheBacklogOfAnEarlierCut() {
+    insertKeyThrough(1);
+    cluster.getLog(0).setCapacityBytes(3 * BACKLOG_LIMIT_BYTES);
+    var _ = cluster.getLog(0).suspendTrimming();
+    Runnable heal = cluster.network.isolateSite(0);
+    assertThat(submitUpdates()).endsWith(Status.QUEUE_FULL);
+    heal.run();
+    environment.loop.runFor(10 * SECOND);
+    var _ = cluster.network.isolateSite(0);
+    environment.loop.runFor(5 * SECOND);
+    cluster.selectLeader(0).crash();
+    environment.loop.runFor(10 * SECOND);
+
+    assertThat(submitUpdates().subList(0, 20)).containsOnly(Status.OK);
   }
 
   private List<Status> submitUpdates() {

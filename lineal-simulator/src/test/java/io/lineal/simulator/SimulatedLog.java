@@ -89,7 +89,7 @@ final class SimulatedLog {
   /** Format version 2 lacks the deletion limit, which follows three other longs. */
   private static byte[] convertToFirstFormat(byte[] bytes) {
     int limitOffset = 1 + 3 * Long.BYTES;
-    int limitEnd = limitOffset + Long.BYTES;
+    int limitEnd = limitOffset + 2 * Long.BYTES;
     return new ByteSink(bytes.length)
         .putByte(2)
         .put(bytes, 1, limitOffset - 1)

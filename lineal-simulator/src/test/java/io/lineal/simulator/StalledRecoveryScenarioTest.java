@@ -144,6 +144,28 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 90: survivors that all lack the imports of a removed site stay incomplete",
+      withExceptions = AssertionError.class)
+  void survivorsThatHaveLostTheImportsOfARemovedSiteBecomeReadable() {
+    List<Integer> survivors = List.of(1, cluster.siteChanger.addSite(2));
+    liveness.checkSitesServing();
+    survivors.forEach(site -> cluster.getLog(site).suspendTrimming());
+    awaitVersion(write(2, KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 2));
+    awaitVersion(write(2, KEY, Operation.UPDATE, encodeField("theme"), /* masterSite= */ 2));
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+
+    var _ = cluster.network.isolateSite(0);
+    survivors.forEach(site -> restartWithEmptyDisks(cluster.getNodes(site)));
+    var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.EMPTY.with(0));
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.timelines.takeoverChecker.isTakenOver(0)).as("taken over").isTrue();
+    assertThat(cluster.getNodes(1)).allMatch(node -> node.getStatus().readable());
+  }
+
+  @Test
   void takeoverEndsIfTheDisksOfAllSurvivorsAreOlderThanAPurge() {
     awaitVersion(write(1, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
     insertKeyThrough(1);

@@ -53,9 +53,22 @@ class WrongClockScenarioTest extends ScriptedScenario {
     cluster.nodes.forEach(node -> node.setExpiryClockError(-YEAR_MILLIS));
     environment.loop.runFor(900 * SECOND);
 
+    checkRetention(/* laterErrorMillis= */ -YEAR_MILLIS);
+  }
+
+  @Test
+  void feedsKeepTheirRetentionWhenClocksThatWereBehindAreCorrected() {
+    cluster.nodes.forEach(node -> node.setExpiryClockError(-YEAR_MILLIS));
+    environment.loop.runFor(5 * SECOND);
+
+    checkRetention(/* laterErrorMillis= */ 0);
+  }
+
+  private void checkRetention(long laterErrorMillis) {
     for (int index = 0; index < 20; index++) {
       awaitVersion(update(0, KEY, "name"));
     }
+    cluster.nodes.forEach(node -> node.setExpiryClockError(laterErrorMillis));
     // A stop takes a checkpoint, which allows a trim.
     for (Node node : cluster.nodes) {
       node.stop(node::start);

@@ -280,7 +280,7 @@ final class StoredPartitionTest {
     SequenceVector required = new SequenceVector();
     required.set(0, change.getSequence());
     return LogEntry.create(
-        1, 0, createdMillis, 0, required, partition.state().getMembership(), changes);
+        1, 0, createdMillis, 0, 0, required, partition.state().getMembership(), changes);
   }
 
   private void applyChange(Change change, long createdMillis) {

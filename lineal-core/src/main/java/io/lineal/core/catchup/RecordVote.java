@@ -9,6 +9,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * C11: gives one copied record the content that a majority of {@code voters} has for its version.
  */
-final class RecordVote {
+public final class RecordVote {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordVote.class);
 
   private static final long ATTEMPT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -74,18 +75,24 @@ final class RecordVote {
         voters.stream()
             .filter(voter -> digest.matches(digestsByNode.getOrDefault(voter, RecordDigest.ABSENT)))
             .toList();
-    if (2 * agreeingNodes.size() > voters.size() && spansSeveralSites(agreeingNodes)) {
+    if (isDecisive(runtime, agreeingNodes, voters.size())) {
       replica.store().load(key, () -> adoptRecord(reply.record(), digest));
     }
   }
 
-  /** The replicas of one site may have copied from each other, so they alone decide nothing. */
-  private boolean spansSeveralSites(List<Integer> nodes) {
-    return SiteSet.select(
-                site ->
-                    runtime.transport().getReplicaNodes(site).stream().anyMatch(nodes::contains))
-            .size()
-        > 1;
+  /**
+   * Returns true if {@code nodes} are more than half of {@code voterCount}, and span several sites.
+   * The replicas of one site may have copied from each other, so they alone decide nothing.
+   */
+  public static boolean isDecisive(
+      ReplicaRuntime runtime, Collection<Integer> nodes, int voterCount) {
+    return 2 * nodes.size() > voterCount
+        && SiteSet.select(
+                    site ->
+                        runtime.transport().getReplicaNodes(site).stream()
+                            .anyMatch(nodes::contains))
+                .size()
+            > 1;
   }
 
   private void adoptRecord(byte[] record, RecordDigest digest) {

@@ -372,7 +372,12 @@ public final class FeedSource {
       if (snapshot != null && records != null) {
         builder.addRecords(records, snapshot, runtime.scheduler().getWallMillis());
       }
-      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, applied);
+      sendPage(
+          pull,
+          builder.finishEntries(replica.records().getDisputedUpdates()),
+          builder.getPosition(),
+          /* skipped= */ false,
+          applied);
     }
   }
 }

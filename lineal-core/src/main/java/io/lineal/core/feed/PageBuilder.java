@@ -4,6 +4,7 @@ import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.partition.DisputedMutations;
 import io.lineal.protocol.ChangePage.Entry;
 import io.lineal.protocol.ChangePage.Kind;
 import io.lineal.protocol.Key;
@@ -84,20 +85,25 @@ final class PageBuilder {
   }
 
   /** Returns the records, then the mutations that no snapshot, now or later, includes. */
-  List<Entry> finishEntries() {
+  List<Entry> finishEntries(DisputedMutations disputedUpdates) {
     for (Change mutation : mutations) {
       Key key = mutation.getKey();
       if (isScanned(key) && mutation.getVersion() > snapshotVersions.getOrDefault(key, 0L)) {
-        entries.add(
-            new Entry(
-                mutation.getKind() == Change.Kind.DELTA ? Kind.DELTA : Kind.IMAGE,
-                key,
-                mutation.getCommitTimeMillis(),
-                Arrays.copyOfRange(
-                    mutation.bytes(), mutation.getRecordOffset(), mutation.getEndOffset())));
+        entries.add(createEntry(key, mutation, disputedUpdates));
       }
     }
     return entries;
+  }
+
+  private static Entry createEntry(Key key, Change mutation, DisputedMutations disputedUpdates) {
+    long timeMillis = mutation.getCommitTimeMillis();
+    byte[] record =
+        Arrays.copyOfRange(mutation.bytes(), mutation.getRecordOffset(), mutation.getEndOffset());
+    if (disputedUpdates.contains(mutation)) {
+      return new Entry(Kind.DELTA, key, timeMillis, mutation.getDerivation().createDelta(record));
+    }
+    return new Entry(
+        mutation.getKind() == Change.Kind.DELTA ? Kind.DELTA : Kind.IMAGE, key, timeMillis, record);
   }
 
   private boolean isScanned(Key key) {

@@ -113,6 +113,15 @@ public record Derivation(
       return Counters.encodeField(
           FieldCursor.atOnlyField(fields, 0).copyName(), computeSum(previous));
     }
+    return collectWrittenFields(logged);
+  }
+
+  /** Returns the header of {@code logged}, with only the fields that the write has changed. */
+  public byte[] createDelta(byte[] logged) {
+    return RecordFormat.withOnlyFields(logged, collectWrittenFields(logged));
+  }
+
+  private byte[] collectWrittenFields(byte[] logged) {
     FieldsBuilder changes = new FieldsBuilder();
     FieldCursor written = new FieldCursor(logged, HEADER_BYTES);
     for (FieldCursor name = new FieldCursor(fields, 0); name.next(); ) {

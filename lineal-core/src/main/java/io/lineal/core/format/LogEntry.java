@@ -16,6 +16,8 @@ import java.util.Arrays;
  * @param createdMillis the median of the wall clocks (E4), by which the entry expires for feeds
  * @param deletionLimitMillis E6: the leader's deletion limit, or 0; in an older format, {@code
  *     createdMillis}
+ * @param exportedSequence S4: the highest sequence of this site that another site is known to have,
+ *     or {@link #UNKNOWN_EXPORT} in an older format
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
  * @param membership as of this entry
  */
@@ -24,12 +26,16 @@ public record LogEntry(
     long loggedBytes,
     long createdMillis,
     long deletionLimitMillis,
+    long exportedSequence,
     SequenceVector required,
     Membership membership,
     byte[] bytes,
     int changesOffset) {
   public static final int FORMAT_VERSION = 5;
 
+  public static final long UNKNOWN_EXPORT = -1;
+
+  /** It also added {@code exportedSequence}. */
   private static final int DELETION_LIMIT_FORMAT_VERSION = 5;
 
   /** Version 3 added values to a byte of {@link Member}, and 4 a flag of {@link Change}. */
@@ -40,11 +46,13 @@ public record LogEntry(
       long loggedBytes,
       long createdMillis,
       long deletionLimitMillis,
+      long exportedSequence,
       SequenceVector required,
       Membership membership,
       ByteSink changes) {
     ByteSink header = new ByteSink(256).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
-    required.write(header.putLong(createdMillis).putLong(deletionLimitMillis));
+    required.write(
+        header.putLong(createdMillis).putLong(deletionLimitMillis).putLong(exportedSequence));
     membership.write(header);
     byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
     changes.copyTo(bytes, header.size());
@@ -53,6 +61,7 @@ public record LogEntry(
         loggedBytes,
         createdMillis,
         deletionLimitMillis,
+        exportedSequence,
         required,
         membership,
         bytes,
@@ -69,6 +78,7 @@ public record LogEntry(
         loggedBytes,
         createdMillis,
         bytes[0] >= DELETION_LIMIT_FORMAT_VERSION ? input.getLong() : createdMillis,
+        bytes[0] >= DELETION_LIMIT_FORMAT_VERSION ? input.getLong() : UNKNOWN_EXPORT,
         SequenceVector.read(input),
         Membership.read(input),
         bytes,

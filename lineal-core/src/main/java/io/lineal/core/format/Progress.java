@@ -67,7 +67,10 @@ public record Progress(
     return Optional.of(input);
   }
 
-  /** Returns true if the deletion limit (E6) follows the tombstone ages of a checkpoint. */
+  /**
+   * Returns true if the deletion limit (E6), the exported sequence (S4) and the unaudited copies
+   * (C11) follow the tombstone ages of a checkpoint.
+   */
   public static boolean hasDeletionLimit(byte[] metadata) {
     return metadata[0] >= DELETION_LIMIT_FORMAT_VERSION;
   }

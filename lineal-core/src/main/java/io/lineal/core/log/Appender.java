@@ -51,6 +51,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private long nextPosition;
   private long lastChangePosition;
   private long loggedBytes;
+  private long exportedSequence;
   private long addedBytes;
   private long writeAllowanceBytes = Long.MAX_VALUE;
   private long importAllowanceBytes = Long.MAX_VALUE;
@@ -119,6 +120,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     this.lastChangePosition = writer.getRecoveredPosition();
     this.nextPosition = writer.getRecoveredPosition() + 1;
     this.loggedBytes = partition.state().getProgress().loggedBytes();
+    this.exportedSequence = partition.state().getExportedSequence();
   }
 
   @Override
@@ -307,6 +309,11 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   @Override
+  public void setExportedSequence(long sequence) {
+    exportedSequence = sequence;
+  }
+
+  @Override
   public int getEntryOverheadBytes() {
     return entryOverheadBytes;
   }
@@ -391,6 +398,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
             loggedBytes,
             nowMillis,
             limitMillis,
+            exportedSequence,
             required,
             membership,
             allChanges);
@@ -402,6 +410,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
                 loggedBytes,
                 nowMillis,
                 limitMillis,
+                exportedSequence,
                 required,
                 membership,
                 loggedChanges);

@@ -56,6 +56,9 @@ public interface CommitLog {
   /** Tells whether the log's entries, with their headers, have reached its size limit. */
   void setLogFull(boolean isFull);
 
+  /** Sets {@link io.lineal.core.format.LogEntry#exportedSequence} for the next entries. */
+  void setExportedSequence(long sequence);
+
   /** Returns the bytes that the queue stores with each entry, besides its changes. */
   int getEntryOverheadBytes();
 

@@ -1,5 +1,6 @@
 package io.lineal.core.membership;
 
+import io.lineal.core.catchup.RebuildAuditor;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LostRange;
@@ -7,9 +8,11 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
+import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
@@ -17,6 +20,7 @@ import io.lineal.core.replication.Replication;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +46,7 @@ final class Rebuilder {
   private final List<RemoteSite> sites;
   private final List<RemoteSite> unmergedSites = new ArrayList<>();
   private final Member member;
+  private final RebuildAuditor auditor;
   private final PartitionWalk reissue;
   private final SalvagePolicy salvagePolicy;
   private Phase phase = Phase.SEALING;
@@ -80,8 +85,8 @@ final class Rebuilder {
     /** Copies from each site the records that only it has. */
     MERGING,
     /**
-     * Logs the records that this site masters again, above every version that it may have lost, and
-     * then raises the site's sequence to the incarnation's base.
+     * Audits the copied records, logs those that this site masters again, above every version that
+     * it may have lost, and then raises the site's sequence to the incarnation's base.
      */
     REISSUING
   }
@@ -91,7 +96,8 @@ final class Rebuilder {
       CommitLog commitLog,
       MembershipController membership,
       MembershipExchange exchange,
-      Replication replication) {
+      Replication replication,
+      RecordRepairer repairer) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
@@ -101,6 +107,7 @@ final class Rebuilder {
     this.sites = replication.getSites();
 
     this.member = membership.getOwnMember();
+    this.auditor = new RebuildAuditor(replica, repairer);
     this.reissue =
         new PartitionWalk(
             replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
@@ -120,7 +127,7 @@ final class Rebuilder {
           case SEALING -> 0;
           case COPYING -> copier.getCopyProgress();
           case MERGING -> 1 + sites.size() - unmergedSites.size() + copier.getCopyProgress();
-          case REISSUING -> 1 + sites.size() + reissue.getProgress();
+          case REISSUING -> 1 + sites.size() + (auditor.getProgress() + reissue.getProgress()) / 2;
         };
     return scanCount / (sites.size() + 2);
   }
@@ -133,6 +140,10 @@ final class Rebuilder {
     return unavailableSites.isEmpty() && phase == Phase.COPYING && !copier.isCopying()
         ? salvagePolicy.listAwaitedSites()
         : unavailableSites;
+  }
+
+  void handleAuditMessage(int node, Message message) {
+    auditor.handleMessage(node, message);
   }
 
   void tick() {
@@ -240,10 +251,20 @@ final class Rebuilder {
         salvagePolicy.createLostRanges(merged).stream()
             .filter(range -> salvaging || salvagePolicy.hasReissuedRecord(range))
             .toList();
+    auditor.startAudit(
+        sites.stream()
+            .filter(site -> site.getMember().isServing())
+            .sorted(Comparator.comparing(site -> !site.isReachable()))
+            .map(RemoteSite::getSite)
+            .toList());
     phase = Phase.REISSUING;
   }
 
   private void reissueThenFinish() {
+    auditor.tick();
+    if (!auditor.isFinished()) {
+      return;
+    }
     reissue.step();
     if (reissue.isFinished()
         && runtime.hasReached(retryExpiryNanos)

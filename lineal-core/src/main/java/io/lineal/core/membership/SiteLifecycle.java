@@ -9,8 +9,10 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.PartitionLog;
@@ -24,6 +26,7 @@ public final class SiteLifecycle {
   private final Lease lease;
   private final MembershipController membership;
   private final Replication replication;
+  private final RecordRepairer repairer;
   private final MembershipExchange exchange;
   private final InsertMover insertMover;
   private final PrefixEditor prefixEditor;
@@ -43,12 +46,14 @@ public final class SiteLifecycle {
       Standbys standbys,
       MembershipController membership,
       Replication replication,
+      RecordRepairer repairer,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
     this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
+    this.repairer = repairer;
     this.exchange =
         new MembershipExchange(
             replica,
@@ -89,6 +94,13 @@ public final class SiteLifecycle {
   public void handlePrefixRequest(PrefixRequest request) {
     if (mayChangeInsertTable()) {
       prefixEditor.handleRequest(request);
+    }
+  }
+
+  /** C11: passes a page of digests, or a voter's record, to the audit of a rebuild. */
+  public void handleAuditMessage(int node, Message message) {
+    if (rebuilder != null) {
+      rebuilder.handleAuditMessage(node, message);
     }
   }
 
@@ -143,7 +155,7 @@ public final class SiteLifecycle {
       return;
     }
     if (rebuilder == null || !rebuilder.isCurrent()) {
-      rebuilder = new Rebuilder(replica, commitLog, membership, exchange, replication);
+      rebuilder = new Rebuilder(replica, commitLog, membership, exchange, replication, repairer);
     }
     if (lease.isActive()) {
       rebuilder.tick();

@@ -62,6 +62,8 @@ public final class Checkpointer {
     private final long appliedBytes = state.getAppliedBytes();
     private final long copiedBytes = state.getCopiedBytes();
     private final long sampleCount = state.getCursorHistory().getAddedSampleCount();
+    private final long exportedSequence = state.getExportedSequence();
+    private final @Nullable UnauditedCopy unauditedCopy = state.getUnauditedCopy();
     private final long startNanos = runtime.getNanos();
     private final boolean wasRequested = requested;
     private boolean flushed;
@@ -166,6 +168,7 @@ public final class Checkpointer {
 
   private boolean hasChangesSince(Checkpoint checkpoint) {
     return state.getPosition() != checkpoint.progress.position()
+        || (checkpoint.unauditedCopy != null && state.getUnauditedCopy() == null)
         || state.getAppliedBytes() != checkpoint.appliedBytes
         || state.getCursorHistory().getAddedSampleCount() != checkpoint.sampleCount;
   }
@@ -215,6 +218,8 @@ public final class Checkpointer {
     ByteSink prefix = new ByteSink(0).put(checkpoint.progress.encodeCheckpoint());
     state.getCursorHistory().write(prefix);
     prefix.putLong(runtime.expiryClock().getStoredLimitMillis());
+    prefix.putLong(checkpoint.exportedSequence);
+    UnauditedCopy.write(checkpoint.unauditedCopy, prefix);
     StoredWrites.Encoder encoder = new StoredWrites.Encoder(prefix.finish());
     if (!checkpoint.haveWritesExpired()) {
       state.getRecentWrites().store(encoder);

@@ -37,6 +37,9 @@ public record Partition(
       input.ifPresent(state.getCursorHistory()::restore);
       if (Progress.hasDeletionLimit(metadata)) {
         runtime.expiryClock().addStoredLimit(input.orElseThrow().getLong());
+        state.restoreExportedSequence(input.orElseThrow().getLong());
+        Optional.ofNullable(UnauditedCopy.read(input.orElseThrow()))
+            .ifPresent(state::addUnauditedCopy);
       }
     }
     return new Partition(

@@ -51,7 +51,9 @@ public final class PartitionState {
   private long multiSiteCount;
   private long localCopyPosition;
   private long copiedBytesAtCopyEnd;
+  private long exportedSequence = LogEntry.UNKNOWN_EXPORT;
   private @Nullable UnauditedCopy unauditedCopy;
+  private boolean hasNewCopy;
 
   PartitionState(
       ReplicaRuntime runtime, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
@@ -85,6 +87,15 @@ public final class PartitionState {
   /** Returns the position to which this process last skipped by a copy from its leader, or 0. */
   public long getLocalCopyPosition() {
     return localCopyPosition;
+  }
+
+  /** Returns {@link LogEntry#exportedSequence} of the last applied entry. */
+  public long getExportedSequence() {
+    return exportedSequence;
+  }
+
+  void restoreExportedSequence(long sequence) {
+    exportedSequence = sequence;
   }
 
   public boolean isComplete() {
@@ -451,19 +462,30 @@ public final class PartitionState {
     }
   }
 
-  private void addUnauditedCopy(UnauditedCopy copy) {
+  void addUnauditedCopy(UnauditedCopy copy) {
+    hasNewCopy = true;
     unauditedCopy = unauditedCopy == null ? copy : unauditedCopy.combine(copy);
   }
 
-  /** C11: returns the copies that have ended since the last call, if any. */
+  /** C11: returns all unaudited copies if one has ended since the last call, or else null. */
   public @Nullable UnauditedCopy pollUnauditedCopy() {
-    UnauditedCopy copy = unauditedCopy;
-    unauditedCopy = null;
+    UnauditedCopy copy = hasNewCopy ? unauditedCopy : null;
+    hasNewCopy = false;
     return copy;
+  }
+
+  @Nullable UnauditedCopy getUnauditedCopy() {
+    return unauditedCopy;
+  }
+
+  /** Must follow a call of {@link #pollUnauditedCopy} that has returned null. */
+  public void finishAudit() {
+    unauditedCopy = null;
   }
 
   void finishEntry(LogEntry entry) {
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
+    exportedSequence = entry.exportedSequence();
     history.addEntry(getPosition(), entry.bytes());
     runtime.expiryClock().addStoredLimit(entry.deletionLimitMillis());
     writeExpiry.handleCommit(getPosition());
@@ -480,6 +502,7 @@ public final class PartitionState {
     copied.raiseTo(source.copied());
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
+    exportedSequence = LogEntry.UNKNOWN_EXPORT;
     localCopyPosition = source.position();
   }
 

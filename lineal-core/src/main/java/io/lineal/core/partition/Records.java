@@ -45,6 +45,7 @@ public final class Records {
   private final byte[] header = new byte[HEADER_BYTES];
   private final byte[] uncachedHeader = new byte[HEADER_BYTES];
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
+  private final DisputedMutations disputedUpdates = new DisputedMutations();
   private byte[] buffer = new byte[FIELDS_HEADER_END];
 
   private InsertTable insertTable;
@@ -61,6 +62,11 @@ public final class Records {
     this.expiryClock = expiryClock;
     this.insertTable = insertTable;
     this.absentRecords = createAbsentRecords(insertTable);
+  }
+
+  /** C10: returns the disputed mutations with a whole record, for which a delta can stand. */
+  public DisputedMutations getDisputedUpdates() {
+    return disputedUpdates;
   }
 
   void setInsertTable(InsertTable table) {
@@ -261,12 +267,24 @@ public final class Records {
       byte[] derived = change.getDerivation().deriveRecord(previous, logged);
       if (!Arrays.equals(derived, logged)) {
         repairer.reportDifference(key, change, "keeps its own content");
+        if (canBeDelta(previous, logged, change)) {
+          disputedUpdates.add(change);
+        }
       }
       return derived;
     } catch (IllegalArgumentException e) {
       repairer.reportDifference(key, change, "takes the master's content: " + e.getMessage());
       return logged;
     }
+  }
+
+  /** A delta has no expiry time (E1), and follows the previous version directly. */
+  private static boolean canBeDelta(byte[] previous, byte[] logged, Change change) {
+    return change.getKind() == Change.Kind.IMAGE
+        && change.getDerivation().keepsFields()
+        && change.getVersion() == RecordFormat.getVersion(previous, 0) + 1
+        && !RecordFormat.hasExpiry(previous, 0)
+        && !RecordFormat.hasExpiry(logged, 0);
   }
 
   /** C10: returns true for an increment whose sum this replica shares, which a patch can apply. */

@@ -1,7 +1,10 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Limits;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * C11: the records that this replica has taken from single sources, and not compared yet.
@@ -11,6 +14,21 @@ import io.lineal.protocol.Limits;
  *     have the source's content
  */
 public record UnauditedCopy(SequenceVector base, boolean isFromOtherSite) {
+  /** Reads the result of {@link #write}. */
+  static @Nullable UnauditedCopy read(ByteBuffer input) {
+    return input.get() == 0
+        ? null
+        : new UnauditedCopy(SequenceVector.read(input), input.get() != 0);
+  }
+
+  static void write(@Nullable UnauditedCopy copy, ByteSink output) {
+    output.putByte(copy == null ? 0 : 1);
+    if (copy != null) {
+      copy.base.write(output);
+      output.putByte(copy.isFromOtherSite ? 1 : 0);
+    }
+  }
+
   /** Returns a value that stands for the records of both. */
   public UnauditedCopy combine(UnauditedCopy other) {
     SequenceVector lowest = new SequenceVector();

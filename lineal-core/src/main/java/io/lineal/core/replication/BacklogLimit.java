@@ -1,6 +1,7 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -25,6 +26,7 @@ final class BacklogLimit {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer log;
+  private final CommitLog commitLog;
   private @Nullable Start start;
   private long limitBytes = Long.MAX_VALUE;
   private long olderMarkSequence;
@@ -33,10 +35,11 @@ final class BacklogLimit {
   private long searchNanos;
   private boolean searching;
 
-  BacklogLimit(ReplicaView replica, PartitionLog.Writer log) {
+  BacklogLimit(ReplicaView replica, PartitionLog.Writer log, CommitLog commitLog) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.log = log;
+    this.commitLog = commitLog;
     this.markNanos = runtime.getNanos();
     this.searchNanos = runtime.getNanos();
   }
@@ -64,6 +67,10 @@ final class BacklogLimit {
       newerMarkSequence = replica.state().getProgress().cursor().get(runtime.getSite());
     }
     if (importedSequence >= olderMarkSequence || storedBytes < limitBytes / 2) {
+      if (start != null) {
+        // Logs the exported sequence, so that a later leader does not count the same backlog.
+        commitLog.addBarrier(() -> {});
+      }
       start = null;
     } else if ((start == null || start.importedSequence() != importedSequence)
         && !searching

@@ -11,9 +11,10 @@ import java.time.Duration;
  * See journal/change-feed.md for the choice of the bounds.
  *
  * @param minCreatedMillis the oldest {@link LogEntry#createdMillis} that is kept
+ * @param currentMillis the current time, rounded like {@code minCreatedMillis}
  * @param minOffset the lowest offset that is kept, counting each entry's overhead
  */
-record FeedRetention(long minCreatedMillis, long minOffset) {
+record FeedRetention(long minCreatedMillis, long currentMillis, long minOffset) {
   /**
    * Feeds get this fraction of the retention. Checkpoints keep about as much of a busy log anyway,
    * so feeds add nothing to its peak size.
@@ -29,7 +30,7 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
    */
   private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
 
-  static final FeedRetention NONE = new FeedRetention(Long.MAX_VALUE, Long.MAX_VALUE);
+  static final FeedRetention NONE = new FeedRetention(Long.MAX_VALUE, 0, Long.MAX_VALUE);
 
   static FeedRetention compute(ReplicaView replica) {
     ReplicaSettings settings = replica.runtime().settings();
@@ -37,14 +38,19 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
     long expiryMillis =
         replica.runtime().expiryClock().getDeletionLimitMillis()
             - settings.feedRetention().toMillis();
+    long minCreatedMillis = Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS;
     return new FeedRetention(
-        Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS,
+        minCreatedMillis,
+        minCreatedMillis + settings.feedRetention().toMillis(),
         computeOffset(progress.position(), progress.loggedBytes())
             - settings.retentionBytes() / RETENTION_DIVISOR);
   }
 
   boolean includes(long position, LogEntry entry) {
-    return entry.createdMillis() >= minCreatedMillis
+    // The deletion limit does not step back with the wall clocks. One in the future is wrong.
+    long limitMillis = entry.deletionLimitMillis();
+    return (entry.createdMillis() >= minCreatedMillis
+            || (limitMillis >= minCreatedMillis && limitMillis <= currentMillis))
         && computeOffset(position, entry.loggedBytes()) >= minOffset;
   }
 

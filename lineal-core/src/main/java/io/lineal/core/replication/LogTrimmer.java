@@ -40,8 +40,8 @@ final class LogTrimmer {
   private final Standbys standbys;
   private final List<RemoteSite> sites;
   private final BacklogLimit backlogLimit;
-  private final long recoveredSequence;
-  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0));
+  private final long recoveredExportedSequence;
+  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0, 0));
   private BiConsumer<Long, LogEntry> trimListener = (_, _) -> {};
   private long trimmedBytes;
   private long previousSequence;
@@ -82,12 +82,14 @@ final class LogTrimmer {
     this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
-    this.backlogLimit = new BacklogLimit(replica, log);
+    this.backlogLimit = new BacklogLimit(replica, log, commitLog);
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = runtime.getNanos();
-    this.recoveredSequence = replica.state().getProgress().cursor().get(runtime.getSite());
-    this.previousSequence = recoveredSequence;
+    this.previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
+    long exportedSequence = replica.state().getExportedSequence();
+    this.recoveredExportedSequence =
+        exportedSequence == LogEntry.UNKNOWN_EXPORT ? previousSequence : exportedSequence;
   }
 
   /** {@code listener} gets the position and the entry that each trim is about to keep first. */
@@ -147,7 +149,10 @@ final class LogTrimmer {
   }
 
   void tick() {
-    backlogLimit.tick(findImportedSequence(), sites.size() + 1, computeStoredBytes());
+    long importedSequence = findImportedSequence();
+    commitLog.setExportedSequence(
+        Math.min(importedSequence, commitLog.getAppended().get(runtime.getSite())));
+    backlogLimit.tick(importedSequence, sites.size() + 1, computeStoredBytes());
     commitLog.setLogFull(
         computeStoredBytes() >= runtime.settings().maxLogBytes()
             || isSpaceLow()
@@ -245,8 +250,7 @@ final class LogTrimmer {
 
   /**
    * Returns the highest sequence of this site that a site of {@link #listCheckpointingSites} has. A
-   * leader that has heard none cannot tell retained entries from unsent ones, and counts only its
-   * own.
+   * leader that has heard none takes the one that its predecessor has logged.
    */
   private long findImportedSequence() {
     long sequence =
@@ -254,7 +258,7 @@ final class LogTrimmer {
             .mapToLong(site -> site.getStatus().cursor().get(runtime.getSite()))
             .max()
             .orElse(Long.MAX_VALUE);
-    return sequence == 0 ? recoveredSequence : sequence;
+    return sequence == 0 ? recoveredExportedSequence : sequence;
   }
 
   private long getCheckpointedSequence(RemoteSite site) {

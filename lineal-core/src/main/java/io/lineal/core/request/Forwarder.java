@@ -43,6 +43,7 @@ final class Forwarder {
   private final Replication replication;
   private final PendingCalls calls;
   private final ForwardLimiter[] limitersBySite = new ForwardLimiter[Limits.MAX_SITE_COUNT];
+  private boolean hasHeldWrite;
 
   Forwarder(
       ReplicaView replica,
@@ -80,6 +81,11 @@ final class Forwarder {
   void handleProbeReply(CallProbeReply reply) {
     if (reply.senderEpoch() == epoch) {
       limitersBySite[reply.site()].handleProbeReply(reply.requestCount(), runtime.getNanos());
+      if (hasHeldWrite) {
+        // New writes would otherwise take the window before the next tick, time after time.
+        hasHeldWrite = false;
+        calls.routeDueCalls();
+      }
     }
   }
 
@@ -168,7 +174,8 @@ final class Forwarder {
     if (attempt.site == Call.NO_SITE
         && call.request instanceof WriteRequest
         && !limiter.maySendWrite()) {
-      return; // The next tick tries again.
+      hasHeldWrite = true;
+      return; // The next probe reply or tick tries again.
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {

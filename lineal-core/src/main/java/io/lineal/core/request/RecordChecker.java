@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.catchup.RecordVote;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
@@ -19,6 +20,7 @@ import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * C9: compares a record with another replica's before a mutation copies its content to all of them.
- * If the two differ, the record is <b>disputed</b> until a majority of all replicas agrees on one
- * content, or the dispute times out.
+ * If the two differ, the record is <b>disputed</b> until a majority of all replicas, at two or more
+ * sites, agrees on one content, or the dispute times out.
  */
 final class RecordChecker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordChecker.class);
@@ -65,7 +67,7 @@ final class RecordChecker {
     /** The digests that differ from this replica's for the same mutation. */
     private final Map<Integer, RecordDigest> conflictsByNode = new HashMap<>();
 
-    /** The replicas that have this replica's content, during a dispute. */
+    /** The replicas that have this replica's content, itself included, during a dispute. */
     private final Set<Integer> agreeingNodes = new HashSet<>();
 
     /** This replica's digest at the last request. Pending writes can be applied after that. */
@@ -84,11 +86,17 @@ final class RecordChecker {
       return !conflictsByNode.isEmpty();
     }
 
+    private List<Integer> listConflictingNodes(RecordDigest digest) {
+      return conflictsByNode.keySet().stream()
+          .filter(node -> digest.matches(conflictsByNode.getOrDefault(node, RecordDigest.ABSENT)))
+          .toList();
+    }
+
     private Outcome getOutcomeAtTimeout() {
       if (!isDisputed()) {
         return Outcome.UNANSWERED;
       }
-      return agreeingNodes.isEmpty() ? Outcome.CONTRADICTED : Outcome.MATCHED;
+      return agreeingNodes.size() > 1 ? Outcome.MATCHED : Outcome.CONTRADICTED;
     }
   }
 
@@ -214,7 +222,7 @@ final class RecordChecker {
           // A pending version in the overlay was derived from the altered record.
           if (check != null
               && own.isSameMutation(other)
-              && isMajority(check.conflictsByNode.values().stream().filter(other::matches).count())
+              && isDecisive(check.listConflictingNodes(other))
               && overlay.findRecord(key) == null) {
             repairer.replaceAlteredRecord(key, reply.record());
             finishCheck(check, Outcome.DECIDED);
@@ -230,7 +238,7 @@ final class RecordChecker {
     if (own.matches(other) || check.requestedDigest.matches(other)) {
       if (!check.isDisputed()) {
         finishCheck(check, Outcome.MATCHED);
-      } else if (check.agreeingNodes.add(node) && isMajority(check.agreeingNodes.size() + 1L)) {
+      } else if (check.agreeingNodes.add(node) && isDecisive(check.agreeingNodes)) {
         finishCheck(check, Outcome.DECIDED);
       }
       return;
@@ -245,6 +253,7 @@ final class RecordChecker {
     check.conflictsByNode.put(node, other);
     if (!wasDisputed) {
       logDispute(key, own, node);
+      check.agreeingNodes.add(runtime.settings().node());
       check.timeoutNanos = runtime.getNanos() + DISPUTE_TIMEOUT_NANOS;
       sendRequests(check, own);
     }
@@ -276,9 +285,9 @@ final class RecordChecker {
     }
   }
 
-  /** Returns true if {@code replicaCount} is more than half of the replicas at the active sites. */
-  private boolean isMajority(long replicaCount) {
-    return 2 * replicaCount > listPeers().size() + 1;
+  /** Returns true if the content of {@code agreeingNodes} may replace that of the others. */
+  private boolean isDecisive(Collection<Integer> agreeingNodes) {
+    return RecordVote.isDecisive(runtime, agreeingNodes, listPeers().size() + 1);
   }
 
   private List<Integer> listPeers() {

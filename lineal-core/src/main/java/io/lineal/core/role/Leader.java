@@ -81,6 +81,7 @@ public final class Leader implements Role, Appender.Listener {
             standbys,
             membership,
             replication,
+            partition.repairer(),
             router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
@@ -173,7 +174,11 @@ public final class Leader implements Role, Appender.Listener {
       case Message.CallProbe probe -> router.handleCallProbe(node, probe);
       case Message.CallProbeReply reply -> router.handleCallProbeReply(reply);
       case Message.DigestReply reply -> router.handleDigestReply(node, reply);
-      case Message.RepairReply reply -> router.handleRepairReply(node, reply);
+      case Message.RepairReply reply -> {
+        router.handleRepairReply(node, reply);
+        siteLifecycle.handleAuditMessage(node, reply);
+      }
+      case Message.AuditPage page -> siteLifecycle.handleAuditMessage(node, page);
       case Message.StandbyStatus status -> {
         standbys.handleStatus(node, status);
         router.resumeWrites();

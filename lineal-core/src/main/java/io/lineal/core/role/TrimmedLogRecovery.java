@@ -70,6 +70,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
                 last.loggedBytes(),
                 last.createdMillis(),
                 last.deletionLimitMillis(),
+                last.exportedSequence(),
                 last.required(),
                 membership,
                 new ByteSink(0))

@@ -62,10 +62,17 @@ class StoredFormatTest {
         .write(changes);
 
     assertThat(
-            LogEntry.create(3, 100, 1000, 7, createVector(), createMembership(), changes).bytes())
+            LogEntry.create(3, 100, 1000, 7, 6, createVector(), createMembership(), changes)
+                .bytes())
         .asHexString()
         .isEqualToIgnoringCase(
-            "05" + ENTRY_PREFIX + "0700000000000000" + VECTOR + MEMBERSHIP + MUTATION);
+            "05"
+                + ENTRY_PREFIX
+                + "0700000000000000"
+                + "0600000000000000"
+                + VECTOR
+                + MEMBERSHIP
+                + MUTATION);
   }
 
   @Test
@@ -76,6 +83,7 @@ class StoredFormatTest {
 
     assertThat(changes.hasNext()).isFalse();
     assertThat(List.of(entry.epoch(), entry.loggedBytes())).containsExactly(3L, 100L);
+    assertThat(entry.exportedSequence()).isEqualTo(LogEntry.UNKNOWN_EXPORT);
     assertThat(entry.required().toList()).containsExactly(7L, 9L);
     assertThat(mutation.getKind()).isEqualTo(Change.Kind.IMAGE);
     assertThat(mutation.getKey()).isEqualTo(Key.of("k"));
