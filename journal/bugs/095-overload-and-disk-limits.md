@@ -6,7 +6,7 @@ The journal and the manual list these cases.
 
 | Case | State |
 | --- | --- |
-| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Open for writes that expire in a client's connection (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail) |
+| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Partly fixed for writes that expire in a client's connection |
 | A lost insert stays on the disk ([tombstone purge](../tombstone-purge.md)) | Fixed as [bug 195](195-lost-insert-stays-on-disk.md) |
 | The log exceeds `queue.max_size` during a takeover | Partly fixed as [bug 196](196-takeover-exceeds-log-limit.md) |
 | Whether a collapsed cluster recovers | It did in both runs of a model tester, after 26 and 76 s ([bug 91](091-unexplained-stalls-under-load.md)) |
@@ -34,3 +34,15 @@ A probe's age now starts anew when a status ends a silence (`ForwardLimiterTest`
 A master that cannot take 256 requests within their timeout still gives unknown outcomes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout` is expected to fail). I did not run an overload on real processes.
 
 **Cost.** A large burst on an idle link takes further round trips, and some refused writes would have succeeded. Two imports of 150,000 rows into three sites took 8.9 and 6.7 s, against 6.4 and 5.5 s before, at a load average of about 75.
+
+## A burst in the client
+
+The client sends nothing on a connection with 4 MiB of unsent requests, and a write that expires while it waits for that is refused. But the frames of one pass of its I/O thread were not counted, so a burst of up to 64 MiB went into one buffer.
+With a node that read nothing in time, all 60 writes of a burst of 54 MB had an unknown outcome, although most had never left the client.
+
+**Fix.** Those frames count too (`WriteBacklogTest.writesThatExpireInTheClientAreRefusedAndNeverSent`). The rule for a definite outcome is unchanged.
+
+**Cost.** A burst takes one pass for each 4 MiB.
+
+**What remains.** Writes that expire in those 4 MiB or in the sockets' buffers (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail). The node drops each and says so, but only after the deadline, at which the call must end.
+Until then the client cannot tell it from a write that the node has just read. Not built: waiting beyond the timeout, which breaks its promise, and a window of unread writes, which would only lower the number and would slow every burst.
