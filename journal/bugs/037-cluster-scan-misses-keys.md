@@ -20,7 +20,7 @@ partition has been at its preferred leader, or if this node lists them, so that 
 
 Rejected on paper: every port covers everything. No key is ever missed, but each is returned once for each master, with no fault at all.
 
-The record is in memory. A client must read the topology again after a node's restart, as stock clients do when a connection fails.
+The record is in memory. [Bug 347](347-scan-misses-keys-after-rolling-restart.md) is about a node's restart.
 
 ## Cost
 

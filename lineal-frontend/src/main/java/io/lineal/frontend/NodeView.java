@@ -13,6 +13,9 @@ public interface NodeView {
   /** Returns true if the node has caught up and should receive traffic. */
   boolean isReady();
 
+  /** Returns true if an earlier process has run this node on its data directory. */
+  boolean hasRestarted();
+
   /** Returns the current members and replicas of all sites. */
   Placement getPlacement();
 

@@ -70,6 +70,7 @@ public final class TestNode implements NodeView, AutoCloseable {
   private volatile boolean ready = true;
   private volatile boolean peerReachable = true;
   private volatile boolean hidesRecords;
+  private volatile boolean restarted;
 
   public TestNode() {
     this(Settings.DEFAULTS, ConnectionLimits.DEFAULT);
@@ -218,6 +219,15 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   public void setPeerReachable(boolean value) {
     peerReachable = value;
+  }
+
+  public void markRestarted() {
+    restarted = true;
+  }
+
+  @Override
+  public boolean hasRestarted() {
+    return restarted;
   }
 
   @Override

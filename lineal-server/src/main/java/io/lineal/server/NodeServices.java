@@ -67,9 +67,14 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private final QueueMonitor queueMonitor;
   private final PlacementService placement;
   private final NodeCommands commands;
+  private final boolean restarted;
 
   NodeServices(
-      NodeRouter router, QueueClient queue, QueueMonitor queueMonitor, @Nullable NodeTls tls) {
+      NodeRouter router,
+      QueueClient queue,
+      QueueMonitor queueMonitor,
+      @Nullable NodeTls tls,
+      boolean restarted) {
     ReplicaEnvironment environment = router.getEnvironment();
     this.config = environment.config();
     this.self = environment.self();
@@ -80,6 +85,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.diagnostics = environment.diagnostics();
     this.events = environment.events();
     this.tls = tls;
+    this.restarted = restarted;
     this.queueMonitor = queueMonitor;
     this.placement =
         new PlacementService(
@@ -161,6 +167,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   private int findSite(String name) {
     return SiteNames.findSite(monitor.getView().topology().siteNames(), name);
+  }
+
+  @Override
+  public boolean hasRestarted() {
+    return restarted;
   }
 
   @Override

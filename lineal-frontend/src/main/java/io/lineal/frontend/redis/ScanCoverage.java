@@ -1,5 +1,6 @@
 package io.lineal.frontend.redis;
 
+import io.lineal.config.Assignment;
 import io.lineal.config.Placement;
 import io.lineal.frontend.NodeContext;
 import io.lineal.status.NodeStatus;
@@ -14,7 +15,8 @@ import java.util.Set;
  * The partitions that {@code SCAN} covers at each cluster port of a node. A client scans the
  * masters of a topology that can be of any age, one after another, and gets no redirect. So a port
  * keeps covering every partition for which a client can have seen it listed, and also those of
- * which its node is the preferred leader. Keys can then repeat, as Redis allows. Thread-safe.
+ * which its node is the preferred leader. A node that has restarted does not know what it led
+ * before, so it covers all its replicas. Keys can then repeat, as Redis allows. Thread-safe.
  */
 public final class ScanCoverage {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
@@ -59,17 +61,14 @@ public final class ScanCoverage {
     int selfId = node.self().id();
     for (int partition = 0; partition < node.config().partitionCount(); partition++) {
       int leaderId = node.view().getLeader(partition);
-      int preferredId =
-          placement
-              .getSite(node.self().site())
-              .partitions()
-              .get(partition)
-              .listFinalNodes()
-              .getFirst();
+      Assignment assignment = placement.getSite(node.self().site()).partitions().get(partition);
+      int preferredId = assignment.listFinalNodes().getFirst();
       if (hasStarted || leaderId == preferredId) {
         settledPartitions.add(partition);
       }
-      if (preferredId == selfId || (leaderId == selfId && settledPartitions.contains(partition))) {
+      if (preferredId == selfId
+          || (leaderId == selfId && settledPartitions.contains(partition))
+          || (node.view().hasRestarted() && assignment.listNodes().contains(selfId))) {
         int threadCount = node.config().settings().storageThreads();
         int portIndex =
             node.self().getRespPortIndex(placement.getShard(node.self(), partition, threadCount));
