@@ -18,4 +18,4 @@ or one from a sender whose round trip exceeds a poll of about 20 ms. HTTP pipeli
 
 **Cost.** Once a connection's backlog exceeds 2 s, its new writes can be refused for 1 s more, so a large `redis-cli --pipe` can get more refusals.
 
-**Test.** `ArrivalTrackerTest.chargesInputThatWaitedInTheSenderBehindAnExpiredRequest`. On real processes, 0 of 12 later writes were overwritten, and a stream with 3,000 writes in flight had 265,483 writes and no error.
+**Test.** `ArrivalTrackerTest.chargesInputThatWaitedInTheSenderBehindAnExpiredRequest` and `RequestDeadlineTest.refusesAWriteThatWasUnreadWhileAnExpiredCommandEnded`. On real processes, 0 of 12 later writes were overwritten, and a stream with 3,000 writes in flight had 265,483 writes and no error.

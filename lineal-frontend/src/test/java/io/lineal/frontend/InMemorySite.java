@@ -47,6 +47,7 @@ public final class InMemorySite implements LinealClient {
   private volatile long clusterId = 42;
   private final AtomicInteger readCount = new AtomicInteger();
   private volatile boolean stallsReads;
+  private volatile @Nullable Key unreachableKey;
   private volatile CompletableFuture<Boolean> readGate = completedFuture(true);
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
@@ -72,6 +73,11 @@ public final class InMemorySite implements LinealClient {
     stallsReads = true;
   }
 
+  /** Refuses every later read of {@code key} by the client, as if its master were cut off. */
+  public void cutMasterOf(String key) {
+    unreachableKey = Key.of(key);
+  }
+
   /** Returns the number of reads through the client, which include all at {@code LATEST}. */
   public int getReadCount() {
     return readCount.get();
@@ -91,6 +97,9 @@ public final class InMemorySite implements LinealClient {
   public CompletableFuture<VersionedRecord> getAsync(
       Key key, ReadOptions options, @Nullable Session session) {
     readCount.incrementAndGet();
+    if (key.equals(unreachableKey)) {
+      return failedFuture(new RefusedException(Status.UNREACHABLE));
+    }
     if (stallsReads) {
       Duration timeout = Objects.requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT);
       return CompletableFuture.supplyAsync(

@@ -16,6 +16,8 @@ import java.util.function.BiFunction;
 
 /** The commands that read records. As in Redis, a hash without fields does not exist. */
 record ReadCommands(RecordService records) {
+  private static final String RECORD_GET = "RECORD.GET";
+
   void addTo(CommandTable table) {
     addCommand(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
     addCommand(table, "HMGET", -3, ReadCommands::getValues);
@@ -30,7 +32,7 @@ record ReadCommands(RecordService records) {
         (call, record) -> Reply.flag(record.getBytes(call.getBytes(2)) != null));
     addCommand(table, "TYPE", 2, (_, record) -> Reply.status(getTypeName(record)));
     table.addRead("EXISTS", -2, ALL, this::countExisting);
-    table.addRead("RECORD.GET", -2, FIRST, this::getRecord);
+    table.addRead(RECORD_GET, -2, FIRST, this::getRecord);
   }
 
   static boolean hasFields(VersionedRecord record) {
@@ -80,6 +82,11 @@ record ReadCommands(RecordService records) {
                 Reply.array(
                     Reply.integer(record.getVersion()),
                     writer -> writeList(writer, record, true, true)));
+  }
+
+  /** Returns the options with which the read {@code commandName} runs. */
+  static ReadOptions selectReadOptions(String commandName, Invocation call) {
+    return commandName.equals(RECORD_GET) ? parseReadOptions(call) : call.readOptions();
   }
 
   /** Parses {@code [ANY | MONOTONIC | LATEST] [ATLEAST version]}. */

@@ -230,7 +230,12 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
         state.resendsPipelines() ? () -> action.get().thenApply(Reply::withoutTryAgain) : action;
     return command.write()
         ? writeGate.runWrite(call, sequence, arrival, task)
-        : writeGate.runRead(call, sequence, arrival, readsAnyReplica(command, call), task);
+        : writeGate.runRead(call, sequence, arrival, acceptsStaleData(command, call), task);
+  }
+
+  private boolean acceptsStaleData(Command command, Invocation call) {
+    ReadOptions options = ReadCommands.selectReadOptions(command.name(), call);
+    return records.selectReadLevel(call.caller(), options) == ReadLevel.ANY;
   }
 
   private boolean readsAnyReplica(Command command, Invocation call) {

@@ -71,6 +71,33 @@ final class RespDecoder extends ByteToMessageDecoder {
     return remainingWordCount > 0 || actualReadableBytes() > 0;
   }
 
+  /**
+   * Input beyond the budget can end before the next word, so that {@link #decodeWord} skips
+   * nothing. Its command is refused all the same. The bytes of a header are too few to charge.
+   */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    String cause = refusalCauses.get();
+    if (cause != null && isAwaitingHeader()) {
+      if (remainingWordCount > 0 && hasArguments) {
+        refusalCause = cause;
+        words.clear();
+      }
+      onInputSkipped.run();
+    }
+  }
+
+  private boolean isAwaitingHeader() {
+    return remainingWordCount > 0
+        ? wordLength == INCOMPLETE
+        : actualReadableBytes() > 0 && isArrayNext(internalBuffer());
+  }
+
+  private static boolean isArrayNext(ByteBuf input) {
+    return input.getByte(input.readerIndex()) == '*';
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     if (failed) {
@@ -80,7 +107,7 @@ final class RespDecoder extends ByteToMessageDecoder {
     try {
       if (remainingWordCount > 0) {
         decodeWords(input, output);
-      } else if (input.getByte(input.readerIndex()) == '*') {
+      } else if (isArrayNext(input)) {
         decodeArrayHeader(input);
       } else {
         decodeInline(input, output);

@@ -203,6 +203,28 @@ final class ConnectionLimitsTest {
     }
   }
 
+  /** The first write and its 288 bytes of objects fill the connection's 32 KiB exactly. */
+  @ParameterizedTest
+  @ValueSource(strings = {"*", "*2\r\n", "*2\r\n$4"})
+  void keepsAConnectionWhoseExcessInputHasOnlyAHeader(String header) throws IOException {
+    String write = TestSocket.encodeCommand("HSET", "a", "f", "x".repeat(32_442));
+    assertThat(write).hasSize((32 << 10) - 288);
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+      socket.send(write);
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      socket.send(header);
+      getBufferedBytes(node); // During this round trip, the node reads the header by itself.
+      socket.send(TestSocket.encodeCommand("ECHO", "x").substring(header.length()));
+      gate.complete(true);
+
+      assertThat(socket.readReply()).isEqualTo(":1");
+      assertThat(socket.readReply()).matches("x|-REFUSED connection buffers exceed.*");
+      assertThat(socket.call("PING")).isEqualTo("+PONG");
+    }
+  }
+
   /** The pause makes the first read exceed the connection's 32 KiB. */
   @Test
   @ExpectedToFail(

@@ -1,6 +1,7 @@
 package io.lineal.frontend.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.Settings;
@@ -117,6 +118,32 @@ final class RequestDeadlineTest {
       gate.complete(true);
 
       assertThat(socket.readToEnd()).containsOnlyOnce("HTTP/1.1 200 ");
+    }
+  }
+
+  /** The reads exceed the window, so the node stops reading, but only for a moment. */
+  @Test
+  void refusesAWriteThatWasUnreadWhileAnExpiredCommandEnded() throws Exception {
+    Duration timeout = Duration.ofMinutes(1);
+    try (TestNode limited =
+            new TestNode(Settings.DEFAULTS, new ConnectionLimits(8, 0, timeout, timeout));
+        TestSocket socket = new TestSocket(limited.getConfig(0).respPort())) {
+      CompletableFuture<Boolean> gate = limited.getSite().holdNextWrite();
+      socket.send("HSET a x 1\r\n");
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      Thread.sleep(LONG_DELAY);
+      socket.send("HSET b x 1\r\n" + "PING\r\n".repeat(130));
+      await().until(() -> limited.getSite().get("b").isPresent());
+      socket.send("HSET late x 1\r\n");
+      long resumptionNanos = System.nanoTime();
+      gate.complete(true);
+
+      String lateReply = socket.readReplies(133).getLast();
+
+      assumeThat(Duration.ofNanos(System.nanoTime() - resumptionNanos))
+          .as("the duration of the replies, which the node charges for 1 s")
+          .isLessThan(Duration.ofSeconds(1));
+      assertThat(lateReply).startsWith("-REFUSED the timeout expired");
     }
   }
 

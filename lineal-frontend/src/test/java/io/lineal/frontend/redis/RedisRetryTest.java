@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that repeats refused writes must not reorder the writes to a key. */
@@ -156,6 +158,43 @@ final class RedisRetryTest {
 
     assertThat(socket.readReplies(2)).allMatch(reply -> reply.matches("-(TRYAGAIN|REFUSED) .*"));
     assertThat(node.getSite().get("a").isPresent()).isTrue();
+  }
+
+  /** journal/bugs/346-refused-mget-refuses-local-write.md has the attempt that was dropped. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 346: a refused MGET refuses the pipelined writes to its reachable keys",
+      withExceptions = AssertionError.class)
+  void runsTheWriteToALocalKeyBehindAnMgetThatARemoteKeyFails() throws IOException {
+    node.getSite().cutMasterOf("{u}remote");
+    socket.send("MGET {u}local {u}remote\r\nSET {u}local 1\r\n");
+
+    assertThat(socket.readReplies(2).getLast()).isEqualTo("+OK");
+  }
+
+  /** The level that the command names counts, and not that of the connection. */
+  @ParameterizedTest
+  @CsvSource({
+    "READONLY, MONOTONIC, true",
+    "READONLY, LATEST, true",
+    "READONLY, '', false",
+    "READWRITE, ANY, false"
+  })
+  void refusesARecordGetBehindAWriteThatWillBeRetriedUnlessItsLevelIsAny(
+      String mode, String level, boolean isRefused) throws IOException {
+    assertThat(socket.call(mode)).isEqualTo("+OK");
+
+    List<String> replies =
+        await()
+            .until(
+                () -> {
+                  refuseNextWrite();
+                  socket.send("HSET a x 1\r\nRECORD.GET a " + level + "\r\n");
+                  return socket.readReplies(2);
+                },
+                candidate -> candidate.getFirst().startsWith("-TRYAGAIN"));
+
+    assertThat(replies.getLast().startsWith("-")).as("%s", replies).isEqualTo(isRefused);
   }
 
   /** After a stall of the machine the write gets {@code REFUSED}, and the read may run. */
