@@ -71,12 +71,17 @@ record QueuePlanner(
    * more failures.
    */
   private int selectSize(int currentSize, int targetSize) {
-    List<String> readyHosts = streamTargets().map(member -> member.address().host()).toList();
-    boolean canGrow =
-        readyHosts.size() >= targetSize
-            && (!Quorums.needsMajorityOnOneHost(readyHosts, targetSize)
-                || Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), targetSize));
-    return currentSize >= targetSize || canGrow ? targetSize : currentSize;
+    return currentSize >= targetSize || canSpreadCopies(streamTargets(), targetSize)
+        ? targetSize
+        : currentSize;
+  }
+
+  /** Returns true if {@code nodes} can hold {@code copyCount} with no avoidable host majority. */
+  private boolean canSpreadCopies(Stream<QueueMember> nodes, int copyCount) {
+    List<String> hosts = nodes.map(member -> member.address().host()).toList();
+    return hosts.size() >= copyCount
+        && (!Quorums.needsMajorityOnOneHost(hosts, copyCount)
+            || Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), copyCount));
   }
 
   /** A voter's replacement is added before it is removed, so there may be one too many. */
@@ -116,11 +121,11 @@ record QueuePlanner(
 
   /**
    * Returns the next step towards {@code size} holders that are all ready and not draining, or
-   * nothing if there are too few. A holder that is not ready may have lost its disk, so it goes
-   * first.
+   * nothing if there are too few, or on too few hosts. A holder that is not ready may have lost its
+   * disk, so it goes first.
    */
   private Stream<List<QueueMember>> streamSmallerEnsembles(List<QueueMember> holders, int size) {
-    if (streamTargets().filter(holders::contains).count() < size) {
+    if (!canSpreadCopies(streamTargets().filter(holders::contains), size)) {
       return Stream.empty();
     }
     return holders.stream()
@@ -154,9 +159,20 @@ record QueuePlanner(
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
     int voterCount = membership.listVoters().size();
-    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount()
+    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount() || isPartlyGrown()
         ? membership
         : membership.markStable();
+  }
+
+  /** Returns true if a growth has reached some of the ensembles and the voters, but not all. */
+  private boolean isPartlyGrown() {
+    List<List<QueueMember>> groups =
+        Stream.concat(
+                streamPartitions().map(membership::listHolders), Stream.of(membership.listVoters()))
+            .toList();
+    int maxSize = groups.stream().mapToInt(List::size).max().orElseThrow();
+    return groups.stream()
+        .anyMatch(group -> group.size() < Math.min(maxSize, computeTargetSize(group)));
   }
 
   /**
@@ -261,8 +277,13 @@ record QueuePlanner(
     }
     int hostLimit = computeHostLimit(holders.size());
     boolean required = source.isDraining() || countOnHost(staying, source) >= hostLimit;
+    // While a log waits to shrink, hostLimit may permit a majority that its target size avoids.
+    int targetLimit =
+        Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), computeTargetSize(holders))
+            ? hostLimit
+            : Math.min(hostLimit, holders.size() / 2);
     return streamTargets()
-        .filter(target -> !holders.contains(target) && countOnHost(staying, target) < hostLimit)
+        .filter(target -> !holders.contains(target) && countOnHost(staying, target) < targetLimit)
         .map(
             target ->
                 new Relocation(

@@ -168,6 +168,22 @@ final class QueuePlannerTest {
   }
 
   @Test
+  void drainGivesNoHostAMajorityWhileAnotherHostIsDown() {
+    nodes = createNodes(0, 1, 2, 0, 1, 0);
+    downNodes = Set.of(nodes.get(2));
+
+    QueueMembership membership =
+        applyPossibleSteps(
+            QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.get(1).getBookieId()));
+
+    assertThat(membership.listHolders(0))
+        .extracting(holder -> holder.address().host())
+        .containsExactlyInAnyOrder("host-0", "host-0", "host-1", "host-1", "host-2");
+    downNodes = Set.of();
+    assertOneCopyPerHost(applySteps(membership));
+  }
+
+  @Test
   void drainsTwoDeadNodesOfFive() {
     nodes = createNodes(0, 1, 2, 3, 4);
     downNodes = Set.of(nodes.get(3), nodes.get(4));
@@ -249,6 +265,20 @@ final class QueuePlannerTest {
     downNodes = Set.of(nodes.get(3));
 
     assertThat(applyPossibleSteps(membership).listHolders(0)).hasSize(5);
+  }
+
+  @Test
+  void isNotStableWithFiveHoldersAndThreeVoters() {
+    QueueMembership membership = createGrowingMembership();
+    downNodes = Set.of(nodes.getFirst());
+
+    membership = applyPossibleSteps(membership);
+
+    assertThat(membership.listHolders(0)).hasSize(5);
+    assertThat(membership.stable()).isFalse();
+    assertCopyCount(applySteps(membership.drainNode(nodes.getFirst().getBookieId())), 3);
+    downNodes = Set.of();
+    assertCopyCount(applySteps(membership), 5);
   }
 
   @Test
