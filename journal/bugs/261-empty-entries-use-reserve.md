@@ -16,8 +16,13 @@ The confirmation that replaces a read's barrier added no entry, but wrote the la
 A model tester then found a regression: two storage nodes that were cut from each other saw no heartbeat in the log, and replaced each other's leaders again and again.
 A queue node now counts the repeated entries in memory, and adds them to the tail that a standby probes (`DiskFaultTest.confirmationAdvancesTheTail`).
 
-**Cost.** Queue nodes that have restarted or missed repeats have different counts, which can hide a heartbeat, or delay a failover by one timeout.
+**Cost.** Queue nodes that have restarted or missed repeats have different counts, which can hide a heartbeat, or delay a failover by one timeout ([bug 323](323-old-repeat-count-hides-appends.md)).
 
-**Limits.** A failover still writes a fence and an entry, about 8 KiB. The last segment has room for thousands, but a journal that is completely full needs more space before a log opens. No fix of that was attempted; `SegmentReclaimerTest.storesAFenceAfterEntriesHaveFilledTheJournal` is expected to fail. `lineal status` names every queue disk with less than 2 GiB free.
+**A completely full journal** stored no fence, so no log opened, and none was trimmed. With no spare, the last MiB of the last segment now takes only fences, trim points and each ledger's first entry.
+In a temporary test, appends filled three journals until they failed. Without the reserve the next open timed out. With it, the log opened and freed space in two runs of three.
+The third timed out, probably because the last entry was on one node only, and its copy was refused. That was not run with storage nodes.
 
-**Tests.** `QueueSpaceScenarioTest.appendsNoHeartbeatsWhileSpaceIsLow` and `LedgerStoreTest.acknowledgesARepeatedEntryWithoutAWriteUntilItIsFenced`.
+**Limits.** A failover writes a fence and an entry, about 8 KiB, so that MiB lasts for about 120. No reserve lasts for any number: `SegmentReclaimerTest.storesTheFenceOfEveryFailoverWhileTheJournalIsFull` is expected to fail.
+A recovery that must copy an entry cannot use the reserve either; letting it was not tried, and has no test. Such journals need more space before a log opens. `lineal status` names every queue disk with less than 2 GiB free.
+
+**Tests.** `QueueSpaceScenarioTest.appendsNoHeartbeatsWhileSpaceIsLow`, `SegmentReclaimerTest.storesAFenceAfterEntriesHaveFilledTheJournal` and `LedgerStoreTest.acknowledgesARepeatedEntryWithoutAWriteUntilItIsFenced`.

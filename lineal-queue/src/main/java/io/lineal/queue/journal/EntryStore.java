@@ -44,7 +44,7 @@ public interface EntryStore {
    */
   EntryAddress getLastEntry(int partition);
 
-  /** Returns how often this process has acknowledged an entry of {@code partition} again. */
+  /** Returns the entries of {@code partition} that were acknowledged again since its last fence. */
   default long getRepeatCount(int partition) {
     return 0;
   }

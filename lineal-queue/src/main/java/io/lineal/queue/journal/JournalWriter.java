@@ -5,6 +5,7 @@ import static io.lineal.queue.journal.SegmentFormat.BLOCK_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
 import com.google.common.primitives.Longs;
+import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.SegmentFormat.Header;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Group commit: writes everything that is queued as one batch, with one fdatasync. */
 final class JournalWriter {
+  /**
+   * The end of the last segment takes only fences, trim points and each ledger's first entry,
+   * without which no log is opened or trimmed.
+   */
+  static final int RESERVED_BYTES = 1 << 20;
+
   private static final int MAX_BATCH_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + BLOCK_BYTES;
   private static final int MAX_QUEUED_BYTES = 24 << 20;
   static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -174,13 +181,19 @@ final class JournalWriter {
   private void writeNextBatch() throws IOException, InterruptedException {
     List<Request> requests = takeRequests();
     List<JournalRecord> records = requests.stream().map(Request::record).toList();
-    boolean hasSpace = ensureSpace(SegmentFormat.getBatchSize(getTotalSize(records)));
-    if (hasSpace) {
+    boolean hasSpace =
+        canFitBatch(records, pool.getSpace() == QueueSpace.CRITICAL ? RESERVED_BYTES : 0)
+            || tryStartSegment();
+    if (!hasSpace) {
+      records = records.stream().filter(JournalWriter::mayUseReserve).toList();
+    }
+    boolean isWritten = hasSpace || (!records.isEmpty() && canFitBatch(records, 0));
+    if (isWritten) {
       writeBatch(records);
     }
     for (Request request : requests) {
       queueCapacity.release(getQueueCost(request.record()));
-      if (hasSpace) {
+      if (hasSpace || (isWritten && mayUseReserve(request.record()))) {
         request.durable().complete(null);
       } else {
         request.durable().completeExceptionally(new IOException("the journal's disk is full"));
@@ -206,10 +219,14 @@ final class JournalWriter {
     return records.stream().mapToInt(SegmentFormat::getRecordSize).sum();
   }
 
-  private boolean ensureSpace(int batchSize) throws IOException, InterruptedException {
+  private static boolean mayUseReserve(JournalRecord record) {
+    return !record.isEntry() || record.entryId() == 0;
+  }
+
+  private boolean canFitBatch(List<JournalRecord> records, int reservedBytes) {
+    int endOffset = offset + SegmentFormat.getBatchSize(getTotalSize(records));
     // The last block is reserved for the seal.
-    return (active != null && offset + batchSize <= SEGMENT_BYTES - BLOCK_BYTES)
-        || tryStartSegment();
+    return active != null && endOffset <= SEGMENT_BYTES - BLOCK_BYTES - reservedBytes;
   }
 
   private boolean tryStartSegment() throws IOException, InterruptedException {

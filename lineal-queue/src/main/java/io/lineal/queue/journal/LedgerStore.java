@@ -263,6 +263,8 @@ public final class LedgerStore implements EntryStore, Closeable {
       return CompletableFuture.completedFuture(null);
     }
     raiseFence(ledgerId);
+    // Nodes that have restarted have lower counts, so a higher one would hide their appends.
+    repeatCountByPartition.remove(LedgerIds.getPartition(ledgerId));
     return writer.submit(JournalRecord.createFence(ledgerId));
   }
 

@@ -27,9 +27,6 @@ final class SegmentReclaimer {
   /** More would delay the appends of the same batch, and outlive the heap's young generation. */
   private static final int MAX_RELOCATING_BYTES = 512 << 10;
 
-  /** Stays free in the last segment for fences, without which no log is opened or trimmed. */
-  private static final int RESERVED_BYTES = 1 << 20;
-
   private final SegmentPool pool;
   private final JournalIndex index;
   private final Set<JournalSegment> sealed = ConcurrentHashMap.newKeySet();
@@ -178,7 +175,7 @@ final class SegmentReclaimer {
   /** A relocation that runs out of space frees nothing, and would leave none for fences. */
   private boolean hasSpaceFor(JournalSegment segment, JournalWriter writer) {
     return pool.getSpace() != QueueSpace.CRITICAL
-        || index.getLiveBytes(segment) + RESERVED_BYTES <= writer.getUnwrittenBytes();
+        || index.getLiveBytes(segment) + JournalWriter.RESERVED_BYTES <= writer.getUnwrittenBytes();
   }
 
   /** Appends the live entries of a scan again. */

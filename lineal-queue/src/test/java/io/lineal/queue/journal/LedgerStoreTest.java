@@ -107,6 +107,19 @@ final class LedgerStoreTest {
     assertThat(store.addUnlessFenced(address, createPayload(0, SMALL))).isNull();
   }
 
+  /** A standby takes the highest tail, so an old count would hide the appends at other nodes. */
+  @Test
+  void fenceResetsTheRepeatCount() throws Exception {
+    int partition = LedgerIds.getPartition(LEDGER);
+    addEntry(LEDGER, 0, SMALL);
+    var _ = store.addUnlessFenced(new EntryAddress(LEDGER, 0), createPayload(0, SMALL));
+    assertThat(store.getRepeatCount(partition)).isOne();
+
+    store.fence(LEDGER);
+
+    assertThat(store.getRepeatCount(partition)).isZero();
+  }
+
   @Test
   void reportsCorruptionBeforeTheLastBatchAsDamage() throws IOException {
     addThreeSmallEntries();

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
@@ -79,18 +80,49 @@ final class SegmentReclaimerTest {
     assertThat(writer.getProgress()).isEqualTo(progress);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 261: a journal that is completely full stores no fence, so no log opens",
-      withExceptions = AssertionError.class)
-  void storesAFenceAfterEntriesHaveFilledTheJournal() throws Exception {
+  private void fillJournal() throws Exception {
     addEntries(/* partition= */ 1, /* entryCount= */ 300);
     for (int entryId = 0; !pool.isExhausted(); entryId++) {
       storeRecord(new JournalRecord(LedgerIds.of(2, 1), entryId, ByteBuffer.allocate(1)));
     }
     reclaimer.reclaimSegments(writer);
+  }
+
+  @Test
+  void storesAFenceAfterEntriesHaveFilledTheJournal() throws Exception {
+    fillJournal();
 
     assertThat(storeRecord(JournalRecord.createFence(LedgerIds.of(1, 1)))).isTrue();
+  }
+
+  @Test
+  void acknowledgesOnlyTheWrittenRecordsOfABatchInTheReserve() throws Exception {
+    fillJournal();
+    JournalRecord refused = new JournalRecord(LedgerIds.of(1, 1), 300, ByteBuffer.allocate(1));
+    JournalRecord first = new JournalRecord(LedgerIds.of(3, 1), 0, ByteBuffer.allocate(1));
+    writerThread.shutdownNow();
+    writerThread.close();
+
+    CompletableFuture<?> refusedWrite = writer.enqueue(refused);
+    CompletableFuture<?> firstWrite = writer.enqueue(first);
+    writer.writeQueued();
+
+    assertThat(refusedWrite).isCompletedExceptionally();
+    assertThat(index.getLocation(refused.getAddress())).isEqualTo(Locations.ABSENT);
+    assertThat(firstWrite).isCompleted();
+    assertThat(Locations.isReadable(index.getLocation(first.getAddress()))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 261: failovers use up the reserve of a full journal, and then no log opens",
+      withExceptions = AssertionError.class)
+  void storesTheFenceOfEveryFailoverWhileTheJournalIsFull() throws Exception {
+    fillJournal();
+
+    for (int epoch = 1; epoch <= 300; epoch++) {
+      assertThat(storeRecord(JournalRecord.createFence(LedgerIds.of(1, epoch)))).isTrue();
+    }
   }
 
   private boolean storeRecord(JournalRecord record) throws IOException {
