@@ -246,8 +246,16 @@ public final class IncarnationGuard {
     SiteSet joinedSites = sites.filter(site -> !isJoining(membership, site));
     // A joining site can catch up with any other one, and then serves without this site's
     // knowledge.
-    return sites.filter(
-        site -> joinedSites.contains(site) || (!joinedSites.isEmpty() && mayHaveJoined(site)));
+    return sites
+        .filter(
+            site -> joinedSites.contains(site) || (!joinedSites.isEmpty() && mayHaveJoined(site)))
+        .filter(site -> !hasReportedOwnRemoval(site));
+  }
+
+  /** A removed site is told of no later takeover. This log may lack the removal. */
+  private boolean hasReportedOwnRemoval(int site) {
+    Answer answer = answersBySite.get(site);
+    return answer != null && hasAnswered(site) && answer.membership().isRemovedSite(site);
   }
 
   private boolean mayHaveJoined(int site) {
