@@ -17,6 +17,8 @@ Known from [the entry on security](../security.md).
 | Bookie | It has no limit on connections, but now one of 256 handshakes | `SecuredPortsTest.bookieClosesItsOldestHandshakeBeyondTheLimit` |
 
 A flood that is fast enough still closes a client during its handshake. ZooKeeper accepts the connections of its own three ports, which have no limit but that of the file descriptors.
+Its one setting, `maxClientCnxns`, was left off: it covers only the client port, and refuses the newest connection, so a stranger who shares a node's address would exclude that node with fewer sockets than now.
+`SecuredPortsTest.zooKeeperClosesItsOldestHandshakeBeyondTheLimit` is expected to fail.
 
 **Fixed: ZooKeeper's host check.** ZooKeeper dials its peers by address, so its handshake could not check a name. `ZooKeeperPeer.verifyPeer` now checks the certificate against the member's `host`, before it sends anything.
 As on every other port, the accepting side checks only the CA. `ReloadTest.matchesAHostAsHttpsDoes` tests the rule, and `SecuredPortsTest` that a quorum still forms. In `zooKeeperPeerRefusesTheCertificateOfAnotherHost`, a real peer dials a listener that has such a certificate; a real node does not start with one.

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.client.Admin;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.protocol.admin.MembershipCommand.RegisterSite;
+import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** F12: site 0 starts on earlier copies of all its disks. */
 class RolledBackSiteTest {
@@ -104,6 +108,46 @@ class RolledBackSiteTest {
     }
   }
 
+  /** Neither its disks nor its configuration tell site 0 that there is a site to wait for. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 324: a site on copies from when it was the only one serves until another answers",
+      withExceptions = AssertionError.class)
+  void copiesFromBeforeTheFirstAdditionServeNoOutdatedRecord() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 2, 1, 1);
+    ClusterConfig loneConfig = config.withoutSite(config.getSite(1));
+    try (TestCluster cluster = new TestCluster(loneConfig)) {
+      cluster.startAll();
+      cluster.getClient(0).write("user", Write.update(Map.of("password", "old")));
+    }
+    copyDisks(config);
+    try (TestCluster cluster = new TestCluster(config)) {
+      for (int site = 0; site < 2; site++) {
+        cluster.startQueue(site);
+        cluster.startNode(site);
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                Admin admin = cluster.getClient(0).getAdmin();
+                var _ = admin.runCommandAsync(0, new RegisterSite(1, "site1")).join();
+                var _ = admin.runCommandAsync(0, new AddSite(1)).join();
+                return cluster.getStatus(1).get("ready").asBoolean();
+              });
+      writePassword(cluster, "new");
+    }
+    restoreCopies(config);
+
+    try (TestCluster cluster = new TestCluster(loneConfig)) {
+      cluster.startAll();
+
+      assertThat(cluster.getClient(0).get("user").getString("password")).isNotEqualTo("old");
+    }
+  }
+
   private void copyDisks(ClusterConfig config) throws IOException {
     for (NodeConfig node : config.getSite(0).listNodes()) {
       copyDirectory(node.dataDirectory(), getCopyPath(node));
@@ -113,12 +157,16 @@ class RolledBackSiteTest {
   private void restartOnCopies(TestCluster cluster) throws IOException {
     cluster.stopNode(0);
     cluster.stopQueue(0);
-    for (NodeConfig node : cluster.getConfig().getSite(0).listNodes()) {
+    restoreCopies(cluster.getConfig());
+    cluster.startQueue(0);
+    cluster.startNode(0);
+  }
+
+  private void restoreCopies(ClusterConfig config) throws IOException {
+    for (NodeConfig node : config.getSite(0).listNodes()) {
       Files.move(node.dataDirectory(), directory.resolve(node.name() + "-current"));
       Files.move(getCopyPath(node), node.dataDirectory());
     }
-    cluster.startQueue(0);
-    cluster.startNode(0);
   }
 
   private static long writePassword(TestCluster cluster, String password) {

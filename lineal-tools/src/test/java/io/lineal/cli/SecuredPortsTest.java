@@ -179,6 +179,39 @@ final class SecuredPortsTest {
             });
   }
 
+  /** The attempt is repeated, because on a busy machine a timeout can close the first socket. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 97: ZooKeeper's ports have no limit on connections without a credential",
+      withExceptions = AssertionError.class)
+  void zooKeeperClosesItsOldestHandshakeBeyondTheLimit() throws IOException {
+    SSLContext context = secured.createContext(issueCredential(secured.readAuthority(), 3600));
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(isOldestZooKeeperHandshakeServed(context)).isFalse();
+    }
+  }
+
+  private boolean isOldestZooKeeperHandshakeServed(SSLContext context) throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= LedgerServer.MAX_HANDSHAKE_COUNT) {
+        sockets.add(connectPlain(queueNode.zookeeperPort()));
+      }
+      // This answer shows that ZooKeeper has accepted the earlier connections.
+      var _ = exchangeText(context, queueNode.zookeeperPort(), "srvr");
+      try (Socket oldest = startTls(context, sockets.getFirst())) {
+        oldest.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));
+        return oldest.getInputStream().read() >= 0;
+      }
+    } catch (IOException _) {
+      return false;
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "Bug 97: a node certificate cannot be revoked",
