@@ -8,4 +8,4 @@ A model tester of the operator's tools saw it by reading. It was not reproduced,
 
 **Fix.** The directory is synced after the deletion, and after each rename, by `DurableFiles`. That costs one more sync for each checkpoint.
 
-**Test.** `BulkExporterTest.syncsTheDirectoryAfterEachChangeOfItsEntries` reads the syncs from a flight recording, and fails without either change.
+**Test.** `BulkExporterTest.syncsTheDirectoryAfterEachChangeOfItsEntries` reads the syncs from a flight recording, and failed without the sync after the deletion.
