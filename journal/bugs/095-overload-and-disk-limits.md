@@ -42,7 +42,10 @@ With a node that read nothing in time, all 60 writes of a burst of 54 MB had an 
 
 **Fix.** Those frames count too (`WriteBacklogTest.writesThatExpireInTheClientAreRefusedAndNeverSent`). The rule for a definite outcome is unchanged.
 
-**Cost.** A burst takes one pass for each 4 MiB.
+On real processes and a loaded machine, a burst of 20,000 writes of 2 KB with a timeout of 300 ms had 15,825 unknown outcomes in one run before, and 744 and 5,737 in two runs after. None of the refused writes that I read back had been applied.
+
+**Cost.** A burst takes one pass for each 4 MiB. Bursts of 54 MB ended sooner all the same, in about 0.35 s instead of 0.65 s.
+With pauses of only 0.3 s, the node then refused some writes in 12 of 16 such bursts, against 6 of 16 before. With one burst every 2.5 s it did so in none of 16, against one before.
 
 **What remains.** Writes that expire in those 4 MiB or in the sockets' buffers (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail). The node drops each and says so, but only after the deadline, at which the call must end.
 Until then the client cannot tell it from a write that the node has just read. Not built: waiting beyond the timeout, which breaks its promise, and a window of unread writes, which would only lower the number and would slow every burst.

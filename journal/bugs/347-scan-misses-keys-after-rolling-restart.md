@@ -17,4 +17,4 @@ A node that has got an empty disk counts as new until its next restart. No fix o
 
 **Cost.** Once the nodes have restarted, a scan of all masters returns each key once for each replica. A restart had already left repeats at the node that led meanwhile. The standalone port is unchanged.
 
-**Test.** `ScanCoverageTest.coversEveryReplicaOfANodeThatHasRestarted`.
+**Test.** `ScanCoverageTest.coversEveryReplicaOfANodeThatHasRestarted`. On real processes, the tester's scans now return all 200 keys.
