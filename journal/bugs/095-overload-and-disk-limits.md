@@ -6,7 +6,7 @@ The journal and the manual list these cases.
 
 | Case | State |
 | --- | --- |
-| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Partly fixed for writes that expire in a client's connection |
+| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Open for writes that expire in a client's connection, after [an attempt that was undone](#a-burst-in-the-client) |
 | A lost insert stays on the disk ([tombstone purge](../tombstone-purge.md)) | Fixed as [bug 195](195-lost-insert-stays-on-disk.md) |
 | The log exceeds `queue.max_size` during a takeover | Partly fixed as [bug 196](196-takeover-exceeds-log-limit.md) |
 | Whether a collapsed cluster recovers | It did in both runs of a model tester, after 26 and 76 s ([bug 91](091-unexplained-stalls-under-load.md)) |
@@ -37,15 +37,13 @@ A master that cannot take 256 requests within their timeout still gives unknown 
 
 ## A burst in the client
 
-The client sends nothing on a connection with 4 MiB of unsent requests, and a write that expires while it waits for that is refused. But the frames of one pass of its I/O thread were not counted, so a burst of up to 64 MiB went into one buffer.
+The client sends nothing on a connection with 4 MiB of unsent requests, and a write that expires while it waits for that is refused. But the frames of one pass of its I/O thread are not counted, so a burst of up to 64 MiB goes into one buffer.
 With a node that read nothing in time, all 60 writes of a burst of 54 MB had an unknown outcome, although most had never left the client.
 
-**Fix.** Those frames count too (`WriteBacklogTest.writesThatExpireInTheClientAreRefusedAndNeverSent`). The rule for a definite outcome is unchanged.
+**An attempt that was undone.** Those frames counted too, so the rest of a burst waited in the dispatcher. On real processes and a loaded machine, 20,000 writes of 2 KB with a timeout of 300 ms had 15,825 unknown outcomes in one run before, and 744 and 5,737 in two runs after.
 
-On real processes and a loaded machine, a burst of 20,000 writes of 2 KB with a timeout of 300 ms had 15,825 unknown outcomes in one run before, and 744 and 5,737 in two runs after. None of the refused writes that I read back had been applied.
+A model tester then showed a regression with no fault. 20 threads wrote 1 MB each in a loop over 200 Mbit/s, and 6 of 176 writes were never sent within their 10 s; before, none took over 2.6 s.
+The dispatcher sends waiting calls by their index in `CallTable`, and new calls reuse the low indexes, so those at high ones starved once a pass no longer sent them all. A further attempt needs a queue in call order for each connection, which was not built.
 
-**Cost.** A burst takes one pass for each 4 MiB. Bursts of 54 MB ended sooner all the same, in about 0.35 s instead of 0.65 s.
-With pauses of only 0.3 s, the node then refused some writes in 12 of 16 such bursts, against 6 of 16 before. With one burst every 2.5 s it did so in none of 16, against one before.
-
-**What remains.** Writes that expire in those 4 MiB or in the sockets' buffers (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail). The node drops each and says so, but only after the deadline, at which the call must end.
+It would not help the writes that expire in the sockets' buffers (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail). The node drops each and says so, but only after the deadline, at which the call must end.
 Until then the client cannot tell it from a write that the node has just read. Not built: waiting beyond the timeout, which breaks its promise, and a window of unread writes, which would only lower the number and would slow every burst.

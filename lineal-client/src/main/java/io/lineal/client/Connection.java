@@ -134,15 +134,11 @@ final class Connection {
     return node;
   }
 
-  /**
-   * The frames of the current pass count too. A burst beyond the channel's limit then waits in the
-   * dispatcher, where a write that expires is known not to have been sent (T3).
-   */
   private boolean isUsable() {
     return clock != null
         && quietCheckCount < SILENT_CHECK_COUNT
         && channel != null
-        && channel.bytesBeforeUnwritable() > (output == null ? 0 : output.getEncodedBytes());
+        && channel.isWritable();
   }
 
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */

@@ -41,11 +41,6 @@ final class RequestBuffer {
     readBytes += byteCount;
   }
 
-  /** Returns the size of the frames, without the reads that still await their frame. */
-  int getEncodedBytes() {
-    return bytes.readableBytes();
-  }
-
   /** Returns the encoding of all frames, which the caller must release. */
   ByteBuf finishEncoding() {
     writeReads();

@@ -23,14 +23,6 @@ final class WriteBacklogTest extends ScriptedSite {
 
   private final Set<Key> receivedKeys = ConcurrentHashMap.newKeySet();
 
-  /** The burst has 54 MB, which exceeds the buffers of the connection. */
-  @Test
-  void writesThatExpireInTheClientAreRefusedAndNeverSent() {
-    Set<Key> refusedKeys = runBurst(/* valueBytes= */ 900_000);
-
-    assertThat(refusedKeys).isNotEmpty().noneMatch(receivedKeys::contains);
-  }
-
   @Test
   @ExpectedToFail(
       value =
