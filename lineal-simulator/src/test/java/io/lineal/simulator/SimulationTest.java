@@ -17,6 +17,12 @@ class SimulationTest {
         .containsAll(Stream.of(Coverage.values()).filter(Coverage::isCommon).toList());
   }
 
+  /** The only other established site is removed just as an added one starts to serve. */
+  @Test
+  void logIsKeptForAnAddedSiteThatServesBeforeItsPhaseIsCommittedHere() {
+    assertThat(new SeedRunner(1467, 1).getFailures()).isEmpty();
+  }
+
   @Test
   void seedReplaysExactly() {
     for (long seed = 0; seed < 10; seed++) {

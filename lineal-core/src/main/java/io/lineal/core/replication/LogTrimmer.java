@@ -238,11 +238,16 @@ final class LogTrimmer {
   /**
    * Returns the sites of which one must checkpoint an entry before it is trimmed. A new site can be
    * removed at once, and its first copy may take hours (A3). So it counts only if there is no
-   * established site, and no site is reachable.
+   * established site, and no site is reachable. A site that reports that it serves is established,
+   * even before this log has committed that.
    */
   private List<RemoteSite> listCheckpointingSites(Membership membership) {
     List<RemoteSite> established =
-        sites.stream().filter(site -> !membership.getMember(site.getSite()).isNew()).toList();
+        sites.stream()
+            .filter(
+                site ->
+                    !membership.getMember(site.getSite()).isNew() || site.getMember().isServing())
+            .toList();
     return established.isEmpty() && sites.stream().noneMatch(RemoteSite::isReachable)
         ? sites
         : established;
