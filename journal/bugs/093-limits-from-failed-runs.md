@@ -2,7 +2,7 @@
 
 State: open
 
-Fault checks found these cases, and the manual then listed them as limits. **Only one was run again on real processes, and no new fix was attempted.**
+Fault checks found these cases, and the manual then listed them as limits. **No new fix was attempted.**
 They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expected to fail are simulations.
 
 | Case | Run | Source |
@@ -13,7 +13,7 @@ They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expecte
 
 ## One dead and one slow queue node
 
-This case alone was run again, and was not reproduced. `lineal check --scenario slow-queue-node --sites 3 --duration 1` passed its limit of 2 s with seeds 2 and 3, once each, at load averages above 120.
+This case was not reproduced. `lineal check --scenario slow-queue-node --sites 3 --duration 1` passed its limit of 2 s with seeds 2 and 3, once each, at load averages above 120, and on an idle machine at `858e1427`, with write gaps of 995 and 1,603 ms.
 The failed runs precede the [pauses in the filling of a spare](../queue-protocol.md#a-slow-node-that-fills-a-spare-segment). The manual's limit stays: a disk that is needed for the majority and is slower than the writes must delay them.
 
 `LedgerScenarioTest.commitsWithinTwoSecondsWhenANodeWithVerySlowSyncsBecomesNeeded` is expected to fail. One sync takes 1.2 s, and an entry waits for two, so the writer fails after 2 s.
@@ -23,5 +23,9 @@ That simulation has no spare segments, so it shows the limit, but not the suspec
 
 `ColdSiteScenarioTest.restartedSiteServesOrRefusesEveryWrite` is expected to fail. A site whose threads take 20 ms for a change serves five forwarded writes a second, but times some of them out after a restart with a backlog of 500 imports.
 With a backlog of 1,000 and five local writes a second as well, no write had an unknown outcome at 2 ms for a change. Of 200, 15 had one at 5 ms, 19 at 10 ms and 43 at 20 ms, and none without the restart.
+
+## An added site, and a rolling restart
+
+`site-replace` with seed 21008, 4 MiB and three sites passed once on an idle machine at `858e1427`. With seed 51, at a load average of about 250, one of 103,050 calls since the addition had an unknown outcome.
 
 An added site and a rolling restart have no test of their own. I did not try them in the simulator, which has no cold JVM.

@@ -35,8 +35,14 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
 | [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | open |
+| [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | partly fixed |
+| [280](280-full-buffers-close-redis-connection.md) | Full buffers closed a Redis connection, and its client resent an applied write | partly fixed |
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
+| [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
+| [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | open |
+| [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | open |
+| [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
 ## Fixed, refuted or not reproduced
 
@@ -209,11 +215,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [273](273-large-commands-exclude-small-ones.md) | Commands with thousands of keys got those of other connections refused | fixed |
 | [274](274-ipv6-host-is-accepted.md) | The configuration accepted an IPv6 host, at which no node can listen | fixed |
 | [275](275-handover-fails-readiness-probes.md) | Each handover failed the readiness probes of several nodes | fixed |
-| [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | fixed |
 | [278](278-read-retry-follows-later-write.md) | The retry of a pipelined read ran after the write behind it | fixed |
 | [279](279-bounded-feed-drops-batch.md) | `BoundedFeed` dropped a batch when it threw | fixed |
-| [280](280-full-buffers-close-redis-connection.md) | Full buffers closed a Redis connection, and its client resent an applied write | fixed |
-| [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | fixed |
 | [283](283-bounded-feed-ends-on-old-page.md) | `BoundedFeed` could name a healthy site as missing | fixed |
 | [285](285-second-fence-reuses-versions.md) | A lost write that reappears at a second fence gets too low a version | fixed |
 | [286](286-delta-applied-to-marker.md) | A replay applies a delta to the marker of a purged record | fixed |
@@ -226,19 +229,42 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [306](306-export-checkpoint-without-directory-sync.md) | An export renamed its files without syncing their directory | fixed |
 | [307](307-multi-gets-refuse-each-other.md) | Large multi-gets were all refused, and none got a record | fixed |
 | [308](308-busy-connection-stays-refused.md) | After one stall, a busy Redis connection's writes were refused without end | fixed |
+| [310](310-one-site-decides-a-dispute.md) | Two replicas of a lone site replace the healthy third | fixed |
+| [311](311-new-writes-overtake-held-ones.md) | New forwarded writes overtake held ones | fixed |
+| [312](312-clock-correction-ends-feed-retention.md) | A correction of clocks that were behind ends the feeds' retention | fixed |
+| [313](313-log-trimmed-before-added-site-checkpoints.md) | A log was trimmed before an added site had checkpointed it | fixed |
+| [320](320-drain-gives-host-a-majority.md) | A drain while a host is down puts two of three copies on one host | fixed |
+| [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | fixed |
+| [322](322-removed-site-confirms-lost-site.md) | A removed site confirms a site that was taken over | fixed |
+| [323](323-old-repeat-count-hides-appends.md) | An old count of confirmations hides a leader's appends from its standby | fixed |
+| [330](330-slow-repeat-revives-purged-key.md) | A repeated import that outlasts the retention revives a purged key | fixed |
+| [331](331-import-stores-dashes-and-ctrl-z.md) | `import` stores a final Ctrl-Z, and `sqlcmd`'s row of dashes | fixed |
+| [332](332-hyphen-key-exits-zero.md) | A command with a key that starts with `-h` or `-V` does nothing, and exits with 0 | fixed |
+| [333](333-failed-condition-has-no-token.md) | A command's failed condition shows a version, but returns no session token | fixed |
+| [345](345-header-closes-redis-connection.md) | At full buffers, input with only a command's header closed a Redis connection | fixed |
+| [348](348-record-get-passes-retry.md) | After READONLY, a RECORD.GET at a higher level passed the retry of a write | fixed |
 
 ## Leads
 
 Suspicions from reading, or seen once. None has been shown or refuted, unless it says so.
 
-- **Queue.** The backlog limit counts uncompressed bytes, and so refuses compressible writes early (seen once). It counts a shared file system once for each queue node. A drain while a host is down can put two of three copies on one host (seen once).
-  `node add` can report a stable site with three voters among five nodes, one of them down (seen once). A storage node that starts over 3 s after its peer is no witness of a rollback. The counts of confirmations may hide appends from a standby after space is back.
-- **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). With one replica, a lone site that adds a second may delete no expired record meanwhile. Under a flood, imports starve, which can cause copies (seen).
+- **Queue.** The backlog limit counts uncompressed bytes, and so refuses compressible writes early (seen once). It counts a shared file system once for each queue node, and retained entries if a new leader hears only a lagging site.
+  A storage node that starts over 3 s after its peer is no witness of a rollback. Queue nodes log ZooKeeper's "Severe unrecoverable error" for a closed socket, and run on (seen often).
+- **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). Under a flood, imports starve, which can cause copies (seen). A move of a 1 MiB record with 23,000 writes/s comes within 0.5 MB of an entry's size limit.
   When no node could connect to one node, both it and the others reported leaders, and all were ready (seen twice; no write failed).
-- **Clients.** At full buffers, a read that has only a command's header may close a Redis connection. During a cut, a refused `MGET` of a local and a remote key refuses pipelined writes to the local one. Spring Session, which the manual does not name, needs `RENAME`.
-- **Expiry.** Entries that were written while all clocks were back may lose their feed retention at the correction. Log time can stand still while a clock's error alternates around 2 s.
-- **Backups and files.** A backup after `site remove` and a restart skipped times within the retention (seen once). A full backup has the values of expired records that are not deleted yet. A killed backup leaves records in `partial/` until the next run.
-  A CSV file that is cut within its last cell is imported (seen once), as are `sqlcmd`'s row of dashes and a final Ctrl-Z. An import's receipt is checked only at the start.
-- **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `IncarnationGuard.hasAnswered` may accept a removed site's answer after a power loss. A lone site on copies from before its first `site add` may serve behind a cut.
-  `lineal status` exits with 1 for a site that was taken over, until it rejoins or is removed (seen once).
+- **Clients.** With 20,000 `INCR`s in flight on one connection, 71% were refused as expired; with 12,000 none (seen once). `PendingRetries` may refuse an overtaken command's words for a minute during a backlog.
+  A multi-get of 1,000 records of 1 MB gave `overloaded` instead of `response_too_large` (seen once). SIGKILL cut a `watch` line of under 7 KB, and no event was lost (seen once). Spring Session, which the manual does not name, needs `RENAME`.
+- **Clocks.** Log time can stand still while a clock's error alternates around 2 s. A replica that has never read another site's clock may ignore a correction of all clocks until that site returns.
+  A forward step of 11 s at all storage nodes of a cut-off site counts as a pause, which stops its writes until it is confirmed.
+- **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `site status` showed `LOST` for a relocation's empty target while the intact replicas restarted, and the partition recovered by itself (seen once).
   `site add` gives up the ID of a waiting site whose nodes are down. A site that was removed and added again under its name may disturb the placement of a site on older disk copies.
+
+These were examined, and left as the manual describes them:
+
+| Case | Reason |
+| --- | --- |
+| A backup after `site remove` and a restart skips times within the retention (shown) | The removed site's log is gone. The backup warned, and its restore was right. No fix was attempted |
+| A CSV file that is cut within its last cell is imported (shown) | It has the same bytes as a valid file without a final line break |
+| A killed backup leaves records in `partial/` (shown) | They are private, belong to no increment, and the next run deletes them |
+| A full backup has expired records that are not deleted yet | A restore keeps the expiry time. A record can seem expired under a wrong clock, so dropping it could lose data |
+| `lineal status` exits with 1 for a site that was taken over (shown) | The site must still rejoin or be removed |
