@@ -23,7 +23,7 @@ Every entry and checkpoint now records the highest sequence that another site ha
 
 **Cost.** A site that is cut off refuses writes earlier if its queue disks hold less than `queue.max_size` for each site. The disks of `docs/sizing.md` hold more. `queue_ledger_protocol` 2 has the capacity. `log_entry` 5 and `checkpoint` 5 have 8 more bytes.
 
-**Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. Those cases have no test.
+**Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. `QueueSpaceScenarioTest.trimsAfterACutDuringWhichEverySiteHasLostItsReserve` is expected to fail.
 A leader still counts only its own writes if the last entry is of an earlier release, or if it has applied no entry since it copied from its predecessor.
 
 **Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, `newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor`, `isolatedSiteCountsItsBacklogAfterARestartFromCheckpoints`, `newLeaderDoesNotCountTheBacklogOfAnEarlierCut`, and `DiskFaultTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.

@@ -24,7 +24,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | partly fixed |
 | [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | partly fixed |
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
-| [100](100-gaps-in-test-coverage.md) | Gaps in the coverage of the tests | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
 | [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
 | [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | partly fixed |
@@ -130,6 +129,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [91](091-unexplained-stalls-under-load.md) | Unexplained stalls under load | not reproduced |
 | [98](098-checks-loosened-after-failures.md) | Checks that were loosened after a failure | fixed |
 | [99](099-test-retries-hide-failures.md) | Retries in tests hide failures | fixed |
+| [100](100-gaps-in-test-coverage.md) | Gaps in the coverage of the tests | fixed |
 | [101](101-outdated-file-drains-other-site.md) | `site drain` with an outdated file drains another site | fixed |
 | [102](102-site-on-earlier-disk-copies.md) | A site that starts on earlier copies of its disks forks records | fixed |
 | [104](104-altered-expiry-deletes-record.md) | One altered expiry time deletes the record at every replica | fixed |
@@ -257,7 +257,7 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
 - **Clocks.** Log time can stand still while a clock's error alternates around 2 s. A replica that has never read another site's clock may ignore a correction of all clocks until that site returns.
   A forward step of 11 s at all storage nodes of a cut-off site counts as a pause, which stops its writes until it is confirmed.
 - **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `site status` showed `LOST` for a relocation's empty target while the intact replicas restarted, and the partition recovered by itself (seen once).
-  `site add` gives up the ID of a waiting site whose nodes are down. A site that was removed and added again under its name may disturb the placement of a site on older disk copies.
+  A drained site was no longer drained after `site rebuild` (seen once). `site add` gives up the ID of a waiting site whose nodes are down. A site that was removed and added again under its name may disturb the placement of a site on older disk copies.
 
 These were examined, and left as the manual describes them:
 

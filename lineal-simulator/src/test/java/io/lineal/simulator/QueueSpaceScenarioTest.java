@@ -11,6 +11,7 @@ import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks of a site's queue fill before its log has reached its size limit. */
 class QueueSpaceScenarioTest extends ScriptedScenario {
@@ -56,6 +57,26 @@ class QueueSpaceScenarioTest extends ScriptedScenario {
     assertThat(getLoggedBytes(1)).isEqualTo(loggedBytes);
     cluster.getLog(1).setSpace(QueueSpace.AVAILABLE);
     liveness.checkConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 260: no site imports if the reserve of every site is taken during a cut",
+      withExceptions = AssertionError.class)
+  void trimsAfterACutDuringWhichEverySiteHasLostItsReserve() {
+    insertKeyThrough(1);
+    Runnable heal = cluster.network.isolateSite(0);
+    var _ = runSetUp(() -> awaitVersion(update(0, KEY, "name")));
+    long unsentPosition = cluster.getLog(0).getLastPosition();
+    var _ = runSetUp(() -> awaitVersion(update(0, KEY, "name")));
+    for (int site = 0; site < 3; site++) {
+      cluster.getLog(site).setSpace(QueueSpace.CRITICAL);
+    }
+
+    heal.run();
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(cluster.getLog(0).getTrimPosition()).isGreaterThan(unsentPosition);
   }
 
   /** Entries behind an unsent write cannot be trimmed, and would use up the journals' reserve. */
