@@ -56,6 +56,7 @@ A majority at one site decided a dispute, which is [bug 310](310-one-site-decide
 | The feed has the suspect's whole record if the record expires, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event has no expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfAnExpiringRecordHasNoAlteredField`, for the first case |
 | A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | G16 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
 
+By a model tester's reading, votes count towards a rebuild's 20 s without progress, so four undecided keys in one page end the audit of their range. That has no test, and no fix was attempted.
 A takeover's reissue is not audited either. It covers records that only some survivors have, or logs by reference.
 
 **Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.

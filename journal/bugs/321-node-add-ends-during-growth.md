@@ -1,6 +1,6 @@
 # 321. `node add` reports success although a growth has stalled
 
-State: fixed
+State: open
 
 A model tester of the queue's fixes saw it once, as a gap in the fix of [bug 209](209-stalled-growth-leaves-four-copies.md). No release has it.
 
@@ -9,9 +9,9 @@ Two logs had five copies, the others three, and one of the three voters was dead
 
 **Cause.** A growth waits while too few nodes are ready, and the planner took a state without a next step for a finished one.
 
-**Fix.** A membership is not stable while some ensembles, or the voters, have grown and others have not.
-A growth that never began, because a node was down already, is still stable: that is how a dead node is replaced, and `node list` shows it.
+**A fix that was undone.** A membership was not stable while some ensembles, or the voters, had grown and others had not. Two model testers then showed that `node add` never ended if a voter was dead before it,
+and the additions let the logs grow. That broke the manual's way to replace a dead node, which is to add first and remove afterwards. The planner's state is the same in both cases.
 
-**Cost.** `node add` waits until the failed node returns or is removed. So does the addition of a replacement for it.
+The early success is the smaller harm: the site tolerates no fewer failures than before the command, `node list` shows the dead node, and the growth continues once that node returns.
 
-**Test.** `QueuePlannerTest.isNotStableWithFiveHoldersAndThreeVoters` failed without the fix.
+**Tests.** `QueuePlannerTest.isNotStableWithFiveHoldersAndThreeVoters` is expected to fail. `isStableAfterAdditionsWhileAVoterIsDead` failed with the undone fix.

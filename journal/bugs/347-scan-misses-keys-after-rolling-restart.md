@@ -15,6 +15,6 @@ Rejected on paper: storing the record on the disk. That is a new format, and aft
 **What remains.** A restarted node does not cover a partition that it was listed for without having its replica now: one that has moved away, or, with more nodes than replicas, one that had no known leader when the client asked.
 A node that has got an empty disk counts as new until its next restart. No fix of these was attempted. `ScanCoverageTest.coversAPartitionThatANodeHasLedBeforeItLostItsDisk` is expected to fail; the other cases have no test.
 
-**Cost.** Once the nodes have restarted, a scan of all masters returns each key once for each replica. A restart had already left repeats at the node that led meanwhile. The standalone port is unchanged.
+**Cost.** Once the nodes have restarted, a scan of all masters can return each key once for each replica; a model tester's cluster returned no repeats. A restart had already left repeats at the node that led meanwhile. The standalone port is unchanged.
 
 **Test.** `ScanCoverageTest.coversEveryReplicaOfANodeThatHasRestarted`. On real processes, the tester's scans now return all 200 keys.

@@ -39,6 +39,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
+| [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | open |
 | [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
@@ -234,9 +235,9 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [312](312-clock-correction-ends-feed-retention.md) | A correction of clocks that were behind ends the feeds' retention | fixed |
 | [313](313-log-trimmed-before-added-site-checkpoints.md) | A log was trimmed before an added site had checkpointed it | fixed |
 | [320](320-drain-gives-host-a-majority.md) | A drain while a host is down puts two of three copies on one host | fixed |
-| [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | fixed |
 | [322](322-removed-site-confirms-lost-site.md) | A removed site confirms a site that was taken over | fixed |
 | [323](323-old-repeat-count-hides-appends.md) | An old count of confirmations hides a leader's appends from its standby | fixed |
+| [325](325-replacement-leaves-four-voters.md) | Replacing a dead observer on a new host left four voters | fixed |
 | [330](330-slow-repeat-revives-purged-key.md) | A repeated import that outlasts the retention revives a purged key | fixed |
 | [331](331-import-stores-dashes-and-ctrl-z.md) | `import` stores a final Ctrl-Z, and `sqlcmd`'s row of dashes | fixed |
 | [332](332-hyphen-key-exits-zero.md) | A command with a key that starts with `-h` or `-V` does nothing, and exits with 0 | fixed |
@@ -253,7 +254,8 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
 - **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). Under a flood, imports starve, which can cause copies (seen). A move of a 1 MiB record with 23,000 writes/s comes within 0.5 MB of an entry's size limit.
   When no node could connect to one node, both it and the others reported leaders, and all were ready (seen twice; no write failed).
 - **Clients.** With 20,000 `INCR`s in flight on one connection, 71% were refused as expired; with 12,000 none (seen once). `PendingRetries` may refuse an overtaken command's words for a minute during a backlog.
-  A multi-get of 1,000 records of 1 MB gave `overloaded` instead of `response_too_large` (seen once). SIGKILL cut a `watch` line of under 7 KB, and no event was lost (seen once). Spring Session, which the manual does not name, needs `RENAME`.
+  A multi-get of 1,000 records of 1 MB gave `overloaded` instead of `response_too_large` (seen once). SIGKILL cut a `watch` line of under 7 KB, and no event was lost (seen once). `delete -h=true` still prints the help and exits with 0 (seen once).
+  `LATEST` reads got `unreachable` some seconds after a handover at their master site, on a starved machine (seen once). Spring Session, which the manual does not name, needs `RENAME`.
 - **Clocks.** Log time can stand still while a clock's error alternates around 2 s. A replica that has never read another site's clock may ignore a correction of all clocks until that site returns.
   A forward step of 11 s at all storage nodes of a cut-off site counts as a pause, which stops its writes until it is confirmed.
 - **Sites.** `removeSite` after `REBUILDING` leaves a nameless member. `site status` showed `LOST` for a relocation's empty target while the intact replicas restarted, and the partition recovered by itself (seen once).

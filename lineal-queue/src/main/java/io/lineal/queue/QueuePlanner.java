@@ -159,20 +159,9 @@ record QueuePlanner(
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
     int voterCount = membership.listVoters().size();
-    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount() || isPartlyGrown()
+    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount()
         ? membership
         : membership.markStable();
-  }
-
-  /** Returns true if a growth has reached some of the ensembles and the voters, but not all. */
-  private boolean isPartlyGrown() {
-    List<List<QueueMember>> groups =
-        Stream.concat(
-                streamPartitions().map(membership::listHolders), Stream.of(membership.listVoters()))
-            .toList();
-    int maxSize = groups.stream().mapToInt(List::size).max().orElseThrow();
-    return groups.stream()
-        .anyMatch(group -> group.size() < Math.min(maxSize, computeTargetSize(group)));
   }
 
   /**
@@ -218,8 +207,11 @@ record QueuePlanner(
       return Optional.of(membership.withMember(leaving.withVoter(false)));
     }
     int hostLimit = computeHostLimit(size);
+    // While a growth waits for a node, a vote that is added for a move would count as its next
+    // step, and stay.
     boolean exceedsHostLimit =
-        staying.stream().anyMatch(voter -> countOnHost(staying, voter) > hostLimit);
+        size == computeTargetSize(voters)
+            && staying.stream().anyMatch(voter -> countOnHost(staying, voter) > hostLimit);
     return streamTargets()
         .filter(member -> !member.voter())
         .filter(

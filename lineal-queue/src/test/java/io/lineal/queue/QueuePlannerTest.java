@@ -268,14 +268,53 @@ final class QueuePlannerTest {
   }
 
   @Test
+  void isStableAfterAdditionsWhileAVoterIsDead() {
+    nodes = createNodes(0, 0, 0, 0, 0, 0);
+    downNodes = Set.of(nodes.getFirst());
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 3), 1);
+    for (QueueNodeAddress node : nodes.subList(3, 6)) {
+      membership = membership.addNode(node);
+    }
+
+    assertThat(applyPossibleSteps(membership).stable()).isTrue();
+  }
+
+  @Test
+  void isStableAfterADeadObserverGetsAReplacementOnANewHost() {
+    nodes = createNodes(0, 1, 0, 1, 2);
+    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 4), 1);
+    QueueMember observer =
+        membership.members().stream().filter(member -> !member.voter()).findAny().orElseThrow();
+    downNodes = Set.of(observer.address());
+
+    membership = applyPossibleSteps(membership.addNode(nodes.getLast()));
+
+    assertThat(membership.listVoters()).hasSize(3);
+    assertThat(membership.stable()).isTrue();
+    assertOneCopyPerHost(applySteps(membership.drainNode(observer.address().getBookieId())));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 321: a growth that a dead node has stalled counts as finished",
+      withExceptions = AssertionError.class)
   void isNotStableWithFiveHoldersAndThreeVoters() {
     QueueMembership membership = createGrowingMembership();
     downNodes = Set.of(nodes.getFirst());
 
     membership = applyPossibleSteps(membership);
 
-    assertThat(membership.listHolders(0)).hasSize(5);
     assertThat(membership.stable()).isFalse();
+  }
+
+  @Test
+  void stalledGrowthEndsOnceTheDeadNodeIsDrainedOrReturns() {
+    QueueMembership membership = createGrowingMembership();
+    downNodes = Set.of(nodes.getFirst());
+
+    membership = applyPossibleSteps(membership);
+
+    assertThat(membership.listHolders(0)).hasSize(5);
     assertCopyCount(applySteps(membership.drainNode(nodes.getFirst().getBookieId())), 3);
     downNodes = Set.of();
     assertCopyCount(applySteps(membership), 5);
