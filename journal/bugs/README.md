@@ -41,6 +41,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 | [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | open |
+| [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | open |
 | [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
@@ -238,6 +239,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [322](322-removed-site-confirms-lost-site.md) | A removed site confirms a site that was taken over | fixed |
 | [323](323-old-repeat-count-hides-appends.md) | An old count of confirmations hides a leader's appends from its standby | fixed |
 | [325](325-replacement-leaves-four-voters.md) | Replacing a dead observer on a new host left four voters | fixed |
+| [327](327-five-votes-with-three-copies.md) | Replacing a dead voter left three copies, and a majority of the votes on one host | fixed |
 | [330](330-slow-repeat-revives-purged-key.md) | A repeated import that outlasts the retention revives a purged key | fixed |
 | [331](331-import-stores-dashes-and-ctrl-z.md) | `import` stores a final Ctrl-Z, and `sqlcmd`'s row of dashes | fixed |
 | [332](332-hyphen-key-exits-zero.md) | A command with a key that starts with `-h` or `-V` does nothing, and exits with 0 | fixed |

@@ -53,13 +53,16 @@ record QueuePlanner(
   /**
    * Returns the size that {@code current}, an ensemble or the voters, should have once every node
    * is ready. It gives no host a new majority. Five nodes keep five copies of which a host has a
-   * majority already, because three would tolerate one node failure less.
+   * majority already, because three would tolerate one node failure less. That gains nothing once
+   * any log has fewer.
    */
   private int computeTargetSize(List<QueueMember> current) {
     List<String> hosts = membership.listStayingHosts();
     boolean keepsFiveCopies =
         hosts.size() == 5
             && current.size() >= 5
+            && streamPartitions()
+                .allMatch(partition -> membership.listHolders(partition).size() >= 5)
             && current.stream()
                 .anyMatch(member -> countOnHost(current, member) >= Quorums.getMajority(5));
     return keepsFiveCopies ? 5 : Quorums.computeSpreadCopyCount(hosts);

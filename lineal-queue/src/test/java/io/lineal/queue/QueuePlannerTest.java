@@ -268,6 +268,27 @@ final class QueuePlannerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 326: an addition that lowers the number of votes waits for a dead voter",
+      withExceptions = AssertionError.class)
+  void isStableAfterADeadVoterGetsAReplacementOnAThirdHost() {
+    assertThat(applyPossibleSteps(createReplacementOnAThirdHost()).stable()).isTrue();
+  }
+
+  @Test
+  void keepsFiveVotesOnlyWithFiveCopies() {
+    QueueMembership membership = applyPossibleSteps(createReplacementOnAThirdHost());
+
+    assertOneCopyPerHost(applySteps(membership.drainNode(nodes.getFirst().getBookieId())));
+  }
+
+  private QueueMembership createReplacementOnAThirdHost() {
+    nodes = createNodes(0, 0, 0, 0, 1, 2);
+    downNodes = Set.of(nodes.getFirst());
+    return QueueMembership.createInitial(1, nodes.subList(0, 5), 1).addNode(nodes.getLast());
+  }
+
+  @Test
   void isStableAfterAdditionsWhileAVoterIsDead() {
     nodes = createNodes(0, 0, 0, 0, 0, 0);
     downNodes = Set.of(nodes.getFirst());
