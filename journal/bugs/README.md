@@ -240,6 +240,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [323](323-old-repeat-count-hides-appends.md) | An old count of confirmations hides a leader's appends from its standby | fixed |
 | [325](325-replacement-leaves-four-voters.md) | Replacing a dead observer on a new host left four voters | fixed |
 | [327](327-five-votes-with-three-copies.md) | Replacing a dead voter left three copies, and a majority of the votes on one host | fixed |
+| [328](328-cut-ends-before-the-trim.md) | `site-cut-off` failed on a slow machine, because its cut ended before the trim | fixed |
 | [330](330-slow-repeat-revives-purged-key.md) | A repeated import that outlasts the retention revives a purged key | fixed |
 | [331](331-import-stores-dashes-and-ctrl-z.md) | `import` stores a final Ctrl-Z, and `sqlcmd`'s row of dashes | fixed |
 | [332](332-hyphen-key-exits-zero.md) | A command with a key that starts with `-h` or `-V` does nothing, and exits with 0 | fixed |

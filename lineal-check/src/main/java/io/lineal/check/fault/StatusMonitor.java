@@ -59,6 +59,15 @@ public final class StatusMonitor implements AutoCloseable {
         .sum();
   }
 
+  /** Returns the size of the untrimmed logs that the leaders of {@code site} report. */
+  long sumLogBytes(int site) {
+    return currentStatuses.entrySet().stream()
+        .filter(status -> status.getKey().site() == site)
+        .flatMap(status -> status.getValue().streamReplicas())
+        .mapToLong(ReplicaStatus::logBytes)
+        .sum();
+  }
+
   /** Returns a copy to {@code site} that has begun and is less than half complete. */
   Optional<Copy> findCopy(int site) {
     for (Map.Entry<StorageNodeConfig, NodeStatus> status : currentStatuses.entrySet()) {

@@ -31,10 +31,27 @@ final class WanScenarios {
 
   static void cutSiteUntilTrimmed(CheckContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
+    int sourceSite = context.wan.listOtherSites(site).getFirst();
     context.expectIncrement(
         "completed_copies",
         site,
-        () -> context.wan.cutSite(site, () -> Thread.sleep(TRIM_DURATION)));
+        () -> context.wan.cutSite(site, () -> waitUntilTrimmed(context, sourceSite)));
+  }
+
+  /**
+   * Waits for {@link #TRIM_DURATION}, and then until {@code site} retains less than half of what it
+   * has appended since the call. At a low write rate, that time alone does not exceed the
+   * retention. The margin covers the entries' headers, which only the appended bytes include.
+   */
+  private static void waitUntilTrimmed(CheckContext context, int site)
+      throws IOException, InterruptedException {
+    long initialBytes = context.monitor.sumCounter("appended_bytes", site);
+    Thread.sleep(TRIM_DURATION);
+    context.waitForEvent(
+        "a trim of entries that were appended during the cut",
+        () ->
+            2 * context.monitor.sumLogBytes(site)
+                < context.monitor.sumCounter("appended_bytes", site) - initialBytes);
   }
 
   /** X4: a write at one end of the link must become readable at the other end during the cut. */
