@@ -9,8 +9,8 @@ It survived neither any two nodes nor that host: without the host, restarted sto
 
 **Cause.** Five nodes keep five copies or votes of which a host has a majority already. That was decided for each log and for the voters separately, and only the logs had shrunk meanwhile.
 
-**Fix.** Five are kept only while every log has five. The tester's script now ends with one vote on each host, and the site serves without the first. No tester has tried to break this fix.
+**Fix.** Five are kept only while every log has five. The tester's script now ends with one vote on each host, and the site serves without the first. A model tester has only read this fix.
 
-**Cost.** One more change of the voters in that case.
+**Cost.** One more change of the voters in that case. By that reading, a site of 3+1+1 nodes in which some log has fewer than five copies now also waits for a dead voter, as in bug 326, and a drain there waits while a host of one node is down.
 
 **Test.** `QueuePlannerTest.keepsFiveVotesOnlyWithFiveCopies` failed without the fix.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,13 +60,13 @@ public final class StatusMonitor implements AutoCloseable {
         .sum();
   }
 
-  /** Returns the size of the untrimmed logs that the leaders of {@code site} report. */
-  long sumLogBytes(int site) {
+  /** Returns the leaders at the nodes of {@code site} that have answered their last poll. */
+  List<ReplicaStatus> listLeaders(int site) {
     return currentStatuses.entrySet().stream()
         .filter(status -> status.getKey().site() == site)
         .flatMap(status -> status.getValue().streamReplicas())
-        .mapToLong(ReplicaStatus::logBytes)
-        .sum();
+        .filter(ReplicaStatus::leader)
+        .toList();
   }
 
   /** Returns a copy to {@code site} that has begun and is less than half complete. */

@@ -5,6 +5,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
 import io.lineal.cluster.fault.Concurrently;
 import io.lineal.cluster.fault.Fault;
+import io.lineal.core.ReplicaStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,9 +50,12 @@ final class WanScenarios {
     Thread.sleep(TRIM_DURATION);
     context.waitForEvent(
         "a trim of entries that were appended during the cut",
-        () ->
-            2 * context.monitor.sumLogBytes(site)
-                < context.monitor.sumCounter("appended_bytes", site) - initialBytes);
+        () -> {
+          List<ReplicaStatus> leaders = context.monitor.listLeaders(site);
+          long appendedBytes = context.monitor.sumCounter("appended_bytes", site) - initialBytes;
+          return leaders.size() == context.config.partitionCount()
+              && 2 * leaders.stream().mapToLong(ReplicaStatus::logBytes).sum() < appendedBytes;
+        });
   }
 
   /** X4: a write at one end of the link must become readable at the other end during the cut. */
