@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lineal</groupId>
   <artifactId>lineal-parent</artifactId>
-  <version>0.2.1</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Lineal</name>
   <description>A geo-replicated record store with per-record mastering.</description>

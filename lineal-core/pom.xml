@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lineal</groupId>
     <artifactId>lineal-parent</artifactId>
-    <version>0.2.1</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lineal-core</artifactId>
 

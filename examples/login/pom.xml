@@ -14,7 +14,7 @@
     <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-client</artifactId>
-      <version>0.2.1</version>
+      <version>0.3.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
