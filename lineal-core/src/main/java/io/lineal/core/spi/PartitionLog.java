@@ -82,6 +82,16 @@ public interface PartitionLog {
     void confirmEpoch(Runnable onConfirmed);
 
     /**
+     * Runs {@code onNotFenced} once it is proved that no later writer had finished opening at this
+     * call, or else fails the writer. It waits for no disk and no append, so it does not prove that
+     * the log accepts entries. Callbacks run in the order of the calls, never inside one. Only at
+     * {@code FormatLevel.CURRENT}: earlier queue nodes do not know the request.
+     */
+    default void checkFence(Runnable onNotFenced) {
+      confirmEpoch(onNotFenced);
+    }
+
+    /**
      * Reads committed entries from {@code fromPosition}: at least one, none past {@code
      * toPosition}, and about {@code maxBytes} at most. Fails with {@link LogTrimmedException} if it
      * is trimmed.
