@@ -247,6 +247,9 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [333](333-failed-condition-has-no-token.md) | A command's failed condition shows a version, but returns no session token | fixed |
 | [345](345-header-closes-redis-connection.md) | At full buffers, input with only a command's header closed a Redis connection | fixed |
 | [348](348-record-get-passes-retry.md) | After READONLY, a RECORD.GET at a higher level passed the retry of a write | fixed |
+| [380](380-token-weakens-default-read.md) | A session token weakened a read that named no level | fixed |
+| [381](381-comma-in-selected-field.md) | A selected field whose name has a comma vanished | fixed |
+| [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |
 
 ## Leads
 

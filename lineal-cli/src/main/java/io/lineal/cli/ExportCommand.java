@@ -23,9 +23,8 @@ final class ExportCommand extends TransferCommand {
 
   @Option(
       names = "--fields",
-      paramLabel = "NAME",
-      split = ",",
-      description = "For CSV: the fields to write, one column each.")
+      paramLabel = "NAME[,NAME...]",
+      description = "For CSV: the fields to write, one column each. " + NameLists.DESCRIPTION)
   private List<String> fieldNames = new ArrayList<>();
 
   @Option(names = "--resume", description = "Continue an interrupted export to FILE.")
@@ -67,7 +66,9 @@ final class ExportCommand extends TransferCommand {
       throw new IllegalArgumentException(
           "--fields is required for CSV, and cannot be used with JSON Lines");
     }
-    return jsonLines ? new JsonLinesFormatter() : new CsvFormatter(fieldNames, getDelimiter());
+    return jsonLines
+        ? new JsonLinesFormatter()
+        : new CsvFormatter(NameLists.splitLists(fieldNames), getDelimiter());
   }
 
   private void reportProgress(BulkExporter.Progress progress) {

@@ -4,10 +4,14 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
+import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.FieldNameList;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.Utf8;
 import io.lineal.transfer.Row;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +24,7 @@ final class GetCommand extends KeyCommand {
   @Option(
       names = "--consistency",
       paramLabel = "LEVEL",
-      description =
-          "any, monotonic or latest. Default: latest or the operator's default, unless --session lists the key.")
+      description = "any, monotonic or latest. Default: latest or the operator's default.")
   private @Nullable ReadLevel level;
 
   @Option(
@@ -32,19 +35,21 @@ final class GetCommand extends KeyCommand {
 
   @Option(
       names = "--fields",
-      paramLabel = "NAME",
-      split = ",",
+      paramLabel = "NAME[,NAME...]",
       description = "The fields to return. Default: all.")
-  private String @Nullable [] fieldNames;
+  private List<String> fieldNames = new ArrayList<>();
 
   @Override
   int runInSession(LinealClient client, Session session, Key key) throws IOException {
     ReadOptions options = ReadOptions.of(level).withMinVersion(minVersion);
-    VersionedRecord record =
-        session.get(key, fieldNames == null ? options : options.withFields(fieldNames));
+    VersionedRecord record = selectFields(session.get(key, options));
     Row row = encoding.toRow(record, client);
     Map<String, Object> document = row.toJson(record.getVersion());
     document.put("present", record.isPresent());
+    ReadLevel servedLevel = record.getLevel();
+    if (servedLevel != null) {
+      document.put("consistency", ConsistencyRules.formatLevel(servedLevel));
+    }
     document.put("session", session.getToken().encode());
     if (record.isPresent()) {
       printResult(document, EncodingOption.formatRow(row, record.getVersion()));
@@ -53,5 +58,14 @@ final class GetCommand extends KeyCommand {
     printResult(document, List.of());
     printMessage("lineal: " + escapeText(keyText) + " is absent at version " + record.getVersion());
     return ExitCode.SOFTWARE;
+  }
+
+  private VersionedRecord selectFields(VersionedRecord record) {
+    if (fieldNames.isEmpty()) {
+      return record;
+    }
+    String names = String.join(",", NameLists.splitLists(fieldNames));
+    FieldNameList list = new FieldNameList(Utf8.encodeText(names, "a field name"));
+    return record.selectFields(list.findNames(record.createCursor()));
   }
 }

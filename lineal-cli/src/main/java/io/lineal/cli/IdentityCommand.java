@@ -13,7 +13,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +56,8 @@ final class IdentityCommand {
     @Option(
         names = "--exclude-fields",
         paramLabel = "FIELD[,FIELD...]",
-        description = "The fields that the identity can neither read nor change.")
+        description =
+            "The fields that the identity can neither read nor change. " + NameLists.DESCRIPTION)
     private List<String> excludedFields = new ArrayList<>();
 
     @Option(names = "--reads-latest", description = "Requires latest of its Redis reads only.")
@@ -87,17 +87,12 @@ final class IdentityCommand {
         description = "When the token expires, such as 720h. Default: never.")
     private @Nullable Duration validity;
 
-    /** Picocli would split "," into no element, which restricts nothing. */
-    private static List<String> splitLists(List<String> lists) {
-      return lists.stream().flatMap(list -> Arrays.stream(list.split(",", -1))).toList();
-    }
-
     Identity createIdentity(String name, String token) {
       return new Identity(
           name,
           rights.stream().map(Right::parse).collect(Collectors.toSet()),
-          splitLists(keyPrefixes),
-          splitLists(excludedFields),
+          NameLists.splitLists(keyPrefixes),
+          NameLists.splitLists(excludedFields),
           readsLatest,
           new ConsistencyRules(
               defaultReadLevel,

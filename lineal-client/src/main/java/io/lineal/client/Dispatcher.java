@@ -115,7 +115,15 @@ final class Dispatcher {
   /** Returns false if {@code call} is refused, and has been completed with the cause. */
   private boolean tryAdmit(ClientCall<?> call) {
     // Admission precedes the check of closed, so a closing client waits for every accepted call.
-    if (isBacklogTooLong(call)) {
+    if (call.byteCount > limiter.getMaxBytes()) {
+      call.completeExceptionally(
+          new RefusedException(
+              Status.TOO_LARGE,
+              "the request has "
+                  + call.byteCount
+                  + " bytes; maxInFlightBytes is "
+                  + limiter.getMaxBytes()));
+    } else if (isBacklogTooLong(call)) {
       call.completeExceptionally(new RefusedException(Status.OVERLOADED));
     } else if (!limiter.tryAcquire(call.byteCount)) {
       call.completeExceptionally(
@@ -123,7 +131,7 @@ final class Dispatcher {
               Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
     } else if (closed) {
       limiter.release(call.byteCount);
-      call.completeExceptionally(new RefusedException(Status.UNREACHABLE, "the client is closed"));
+      call.completeExceptionally(RefusedException.forClosedClient());
     } else {
       return true;
     }
@@ -147,8 +155,9 @@ final class Dispatcher {
         || !read.isBorrowed()) {
       return false;
     }
+    int affectedCount = ReplyFrame.peekAffectedCount(in);
     in.skipBytes(ReplyFrame.OVERHEAD_BYTES).readBytes(borrowedRecordBuffer, 0, length);
-    VersionedRecord record = read.createRecord(borrowedRecordBuffer, length);
+    VersionedRecord record = read.createRecord(borrowedRecordBuffer, length, affectedCount);
     removeCall(read);
     read.complete(record);
     record.release();

@@ -29,6 +29,10 @@ final class InFlightLimiter {
     usage.addAndGet(-encodeUsage(byteCount));
   }
 
+  int getMaxBytes() {
+    return maxBytes;
+  }
+
   boolean isIdle() {
     return usage.get() == 0;
   }

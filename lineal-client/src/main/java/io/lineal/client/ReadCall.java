@@ -107,15 +107,18 @@ final class ReadCall extends ClientCall<VersionedRecord> {
       throw createRefusal(frame);
     }
     byte[] encoding = getRecord(reply);
-    return createRecord(encoding, encoding.length);
+    return createRecord(encoding, encoding.length, reply.affectedCount());
   }
 
   boolean isBorrowed() {
     return options.borrowed() && !hasTwoSteps;
   }
 
-  VersionedRecord createRecord(byte[] buffer, int length) {
-    VersionedRecord record = new VersionedRecord(key, buffer, length);
+  VersionedRecord createRecord(byte[] buffer, int length, int affectedCount) {
+    ReadLevel statedLevel = ReplyFrame.decodeLevel(affectedCount);
+    VersionedRecord record =
+        new VersionedRecord(
+            key, buffer, length, statedLevel == null ? options.level() : statedLevel);
     if (session != null && initialToken != null) {
       session.observeVersion(key, record.getVersion(), initialToken);
     }

@@ -23,8 +23,8 @@ public record ReadOptions(
     @Nullable Duration timeout,
     boolean borrowed) {
   /**
-   * Names no level. A key that the session's token lists is read at this site, at that version or
-   * later. Any other is read at {@code LATEST}, unless the operator has set another default.
+   * Names no level, and so reads at {@code LATEST}, with or without a session, unless the operator
+   * has set another default.
    */
   public static final ReadOptions DEFAULT = of(null);
 

@@ -7,19 +7,33 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A read was not served, or a write was not and will not be applied. Retrying is safe. */
+/**
+ * A read was not served, or a write was not and will not be applied. Retrying is safe, and useful
+ * if the refusal {@link #isTransient}.
+ */
 public final class RefusedException extends LinealException {
   private static final long serialVersionUID = 1;
 
   private final Status status;
+  private final boolean isTransient;
 
   public RefusedException(Status status) {
     this(status, describeStatus(status));
   }
 
   public RefusedException(Status status, String message) {
+    this(status, message, isTransientStatus(status));
+  }
+
+  private RefusedException(Status status, String message, boolean isTransient) {
     super(message);
     this.status = status;
+    this.isTransient = isTransient;
+  }
+
+  static RefusedException forClosedClient() {
+    return new RefusedException(
+        Status.UNREACHABLE, "the client is closed", /* isTransient= */ false);
   }
 
   /** {@code siteMask} has a bit for each site ID. */
@@ -36,6 +50,21 @@ public final class RefusedException extends LinealException {
   /** Returns the cause of the refusal. */
   public Status getStatus() {
     return status;
+  }
+
+  /**
+   * Returns true if the cause is a fault or an overload, so that the same request on the same
+   * client can succeed later. Otherwise the request, the record or the identity must change first.
+   */
+  public boolean isTransient() {
+    return isTransient;
+  }
+
+  private static boolean isTransientStatus(Status status) {
+    return switch (status) {
+      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, RESTORING -> true;
+      default -> false;
+    };
   }
 
   private static String describeStatus(Status status) {

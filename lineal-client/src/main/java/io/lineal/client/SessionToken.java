@@ -115,8 +115,9 @@ public final class SessionToken {
   }
 
   /**
-   * Returns {@code options}, strengthened so that a read of {@code key} cannot go backwards. An
-   * {@code ANY} read gets the listed version only, and keeps its level.
+   * Returns {@code options}, strengthened so that a read of {@code key} cannot go backwards. A
+   * listed version becomes the minimum version. A token never lowers the level, because it knows
+   * nothing of another device's writes.
    */
   public ReadOptions constrainRead(Key key, ReadOptions options) {
     long version = getVersion(key);
@@ -125,8 +126,7 @@ public final class SessionToken {
           ? options.withLevel(ReadLevel.LATEST)
           : options;
     }
-    ReadOptions local = options.level() == null ? options.withLevel(ReadLevel.MONOTONIC) : options;
-    return version > local.minVersion() ? local.withMinVersion(version) : local;
+    return version > options.minVersion() ? options.withMinVersion(version) : options;
   }
 
   /** Returns a token that lists {@code key} at {@code version} or higher. */

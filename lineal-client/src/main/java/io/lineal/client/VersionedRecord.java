@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.RecordFormat;
 import java.time.Instant;
 import java.util.Collection;
@@ -18,14 +19,21 @@ public final class VersionedRecord {
 
   private final Key key;
   private final int length;
+  private final @Nullable ReadLevel level;
   private byte @Nullable [] encoding;
 
   /** Wraps a {@link RecordFormat} encoding, which the caller must not modify afterwards. */
   public VersionedRecord(Key key, byte[] encoding) {
-    this(key, encoding, encoding.length);
+    this(key, encoding, null);
   }
 
-  VersionedRecord(Key key, byte[] buffer, int length) {
+  /** Wraps the result of a read that was served at {@code level}. */
+  public VersionedRecord(Key key, byte[] encoding, @Nullable ReadLevel level) {
+    this(key, encoding, encoding.length, level);
+  }
+
+  VersionedRecord(Key key, byte[] buffer, int length, @Nullable ReadLevel level) {
+    this.level = level;
     this.key = key;
     this.encoding = buffer;
     this.length = length;
@@ -43,6 +51,14 @@ public final class VersionedRecord {
   /** Returns the version: 0 if the key never existed, the tombstone's if it was deleted. */
   public long getVersion() {
     return RecordFormat.getVersion(getEncoding(), 0);
+  }
+
+  /**
+   * Returns the level at which the read was served. It is null for a record of a scan or a feed,
+   * and if a node of 0.2.1 has served a read that named no level.
+   */
+  public @Nullable ReadLevel getLevel() {
+    return level;
   }
 
   public int getMasterSite() {
@@ -124,7 +140,7 @@ public final class VersionedRecord {
     }
     byte[] selection = RecordFormat.withOnlyFields(getEncoding(), builder.build());
     long expiryMillis = RecordFormat.getExpiryMillis(getEncoding(), 0);
-    return new VersionedRecord(key, RecordFormat.withExpiry(selection, expiryMillis));
+    return new VersionedRecord(key, RecordFormat.withExpiry(selection, expiryMillis), level);
   }
 
   /** Omits the fields, so that their values cannot reach a log. */

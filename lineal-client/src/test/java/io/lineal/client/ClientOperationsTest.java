@@ -3,6 +3,7 @@ package io.lineal.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.ScriptedNode.Attempt;
@@ -328,8 +329,7 @@ final class ClientOperationsTest extends ScriptedSite {
     try (LinealClient limited =
         createBuilder().maxInFlightRequests(1).maxInFlightBytes(100).connect()) {
       assertRefused(
-          limited.writeAsync(KEY, Write.update(Map.of("name", "x".repeat(100)))),
-          Status.OVERLOADED);
+          limited.writeAsync(KEY, Write.update(Map.of("name", "x".repeat(100)))), Status.TOO_LARGE);
       CompletableFuture<WriteResult> admitted = limited.writeAsync(KEY, UPDATE);
       assertRefused(limited.getAsync(KEY, ReadOptions.ANY), Status.OVERLOADED);
       Attempt attempt = leader.takeAttempt();
@@ -338,6 +338,20 @@ final class ClientOperationsTest extends ScriptedSite {
       admitted.join();
       assertThat(limited.get("user:1").getVersion()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void onlyFaultsAndOverloadsAreTransient() {
+    leader.setHandler(attempt -> attempt.reply(Status.OVERLOADED));
+    assertThat(catchRefusal().isTransient()).isTrue();
+    leader.setHandler(attempt -> attempt.reply(Status.VERSION_NOT_FOUND, 1));
+    assertThat(catchRefusal().isTransient()).isFalse();
+    client.close();
+    assertThat(catchRefusal().isTransient()).isFalse();
+  }
+
+  private RefusedException catchRefusal() {
+    return catchThrowableOfType(RefusedException.class, () -> client.get("user:1"));
   }
 
   @Test

@@ -36,7 +36,7 @@ final class SessionReadLevelTest extends ScriptedSite {
   }
 
   @Test
-  void readWithoutLevelIsLeftToTheServerUntilTheTokenListsItsKey() {
+  void readWithoutLevelIsLeftToTheServerEvenIfTheTokenListsItsKey() {
     client.get("user:1");
     assertThat(reads.getLast().mode()).isEqualTo(ReadFrame.Mode.DEFAULT);
 
@@ -45,6 +45,10 @@ final class SessionReadLevelTest extends ScriptedSite {
     assertThat(reads.getLast().mode()).isEqualTo(ReadFrame.Mode.DEFAULT);
 
     session.get("user:1");
+    assertThat(reads.getLast().mode()).isEqualTo(ReadFrame.Mode.DEFAULT);
+    assertThat(reads.getLast().request().minVersion()).isEqualTo(VERSION);
+
+    assertThat(session.get(KEY, ReadOptions.MONOTONIC).getLevel()).isEqualTo(ReadLevel.MONOTONIC);
     assertLastRead(ReadLevel.MONOTONIC, VERSION);
   }
 

@@ -2,6 +2,7 @@ package io.lineal.tools;
 
 import io.lineal.admin.Polling;
 import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
 import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.WriteResult;
@@ -51,7 +52,7 @@ final class TravelScenario implements AutoCloseable {
 
     printHeading("At %s she changes a privacy setting".formatted(DESTINATION_SITE));
     writeField(DESTINATION_SITE, "profile", "private");
-    printHeading("With her session token, every site shows both changes");
+    printHeading("With her session token, a local read at every site shows both changes");
     readAtEverySite();
 
     printHeading("She keeps writing from there, so her record's master follows her");
@@ -105,7 +106,7 @@ final class TravelScenario implements AutoCloseable {
     for (SiteConfig site : config.sites()) {
       Session session = openSession(site.name());
       long startNanos = System.nanoTime();
-      VersionedRecord record = session.get(KEY);
+      VersionedRecord record = session.get(Key.of(KEY), ReadOptions.MONOTONIC);
       printStep(site.name(), startNanos, record.getVersion(), "read " + record.toMap());
       if (!record.toMap().equals(expectedFields)) {
         throw new IllegalStateException(

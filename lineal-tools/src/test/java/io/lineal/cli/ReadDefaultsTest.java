@@ -18,6 +18,7 @@ import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.tools.SiteClients;
 import java.io.IOException;
 import java.net.URI;
@@ -129,6 +130,24 @@ final class ReadDefaultsTest {
   }
 
   @Test
+  void getCommandStatesItsLevelAndSelectsNamesWithCommas() {
+    clients.getFirst().update("commas", Map.of("a", "1", "b,c", "2"));
+    for (String list : List.of("b,c", "b\\,c")) {
+      CommandResult result =
+          CommandResult.runCommand(
+              "get",
+              "commas",
+              "--address",
+              getNode(0).getNativeAddress(),
+              "--json",
+              "--fields",
+              list);
+      assertThat(result.assertSuccess().output().replaceAll("\\s", ""))
+          .contains("\"fields\":{\"b,c\":\"2\"}", "\"consistency\":\"latest\"");
+    }
+  }
+
+  @Test
   void localReadsAreNotForwarded() throws Exception {
     List<Key> friends = createRemoteRecords("friend:", 200);
     LinealClient client = clients.getLast();
@@ -139,7 +158,7 @@ final class ReadDefaultsTest {
     assertThat(overflowed.getToken().isOverflowed()).isTrue();
     long forwardCount = countForwards();
 
-    session.get(friends.getFirst().toString());
+    session.get(friends.getFirst(), ReadOptions.MONOTONIC);
     for (ReadOptions options : List.of(ReadOptions.ANY, ReadOptions.MONOTONIC)) {
       client.getAll(friends, options).forEach(ReadResult::getOrThrow);
       String token = sendMultiGet(friends, "?consistency=" + options.level());
@@ -167,6 +186,8 @@ final class ReadDefaultsTest {
     List<Key> keys = createRemoteRecords("cut:", 200);
     String key = keys.getFirst().toString();
     int site = SITE_COUNT - 1;
+    Session session = clients.get(site).createSession();
+    assertThat(session.get(key).getLevel()).isEqualTo(ReadLevel.LATEST);
     cluster.getWan().cutSite(site);
     try {
       clients.getFirst().update(key, Map.of("password", "new"));
@@ -176,6 +197,14 @@ final class ReadDefaultsTest {
       assertThatThrownBy(() -> readPassword(Protocol.HTTP, site, key)).hasMessageContaining("503");
       assertThatThrownBy(() -> readPassword(Protocol.REDIS, site, key))
           .hasMessageStartingWith("TRYAGAIN");
+      assertThatThrownBy(() -> session.get(key)).isInstanceOf(RefusedException.class);
+      assertThatThrownBy(() -> sendHttp(createSessionRead(site, key, session)))
+          .hasMessageContaining("503");
+      assertThat(
+              sendHttp(createSessionRead(site, key + "?consistency=monotonic", session))
+                  .headers()
+                  .firstValue("Lineal-Consistency"))
+          .contains("monotonic");
       for (int round = 0; round < 5; round++) {
         sendMultiGet(keys, "?consistency=any");
         sendMultiGet(keys, "?consistency=monotonic");
@@ -263,6 +292,11 @@ final class ReadDefaultsTest {
   private HttpRequest.Builder createRequest(int site, String path) {
     return HttpRequest.newBuilder(URI.create("http://" + getNode(site).getHttpAddress() + path))
         .timeout(TIMEOUT);
+  }
+
+  private HttpRequest.Builder createSessionRead(int site, String target, Session session) {
+    return createRequest(site, "/v1/records/" + target)
+        .header(SESSION_HEADER, session.getToken().encode());
   }
 
   private Jedis connectRedis(int site) {

@@ -32,13 +32,12 @@ public final class LinealBinding extends DB {
   private static final Status UNKNOWN = new Status("UNKNOWN", "Applied once or not at all.");
 
   private @Nullable LinealClient client;
-  private ReadOptions readOptions = ReadOptions.MONOTONIC;
+  private ReadOptions readOptions = ReadOptions.DEFAULT;
 
   @Override
   public void init() throws DBException {
     try {
-      readOptions =
-          parseConsistency(getProperties().getProperty("lineal.consistency", "monotonic"));
+      readOptions = parseConsistency(getProperties().getProperty("lineal.consistency", "default"));
       client = SHARED_CLIENT.acquireClient(getProperties());
     } catch (IOException | UncheckedIOException | IllegalArgumentException | LinealException e) {
       throw new DBException(e);
@@ -123,11 +122,12 @@ public final class LinealBinding extends DB {
   private static ReadOptions parseConsistency(String value) {
     return switch (value.strip().toLowerCase(Locale.ROOT)) {
       case "any" -> ReadOptions.ANY;
+      case "default" -> ReadOptions.DEFAULT;
       case "monotonic" -> ReadOptions.MONOTONIC;
       case "latest" -> ReadOptions.LATEST;
       default ->
           throw new IllegalArgumentException(
-              "lineal.consistency is '" + value + "'; expected any, monotonic or latest");
+              "lineal.consistency is '" + value + "'; expected default, any, monotonic or latest");
     };
   }
 }

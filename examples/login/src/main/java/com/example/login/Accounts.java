@@ -19,9 +19,8 @@ record Accounts(Session session) {
   }
 
   /**
-   * Returns the account if {@code password} is current. It names {@code LATEST}, because a token
-   * knows only this device's changes, and a password that another device has changed must fail at
-   * once.
+   * Returns the account if {@code password} is current. It names {@code LATEST}, so that a password
+   * that another device has changed fails at once, even if an operator lowers the default.
    */
   VersionedRecord authenticateUser(String name, String password) {
     VersionedRecord account =
@@ -41,7 +40,7 @@ record Accounts(Session session) {
     updateField(account, PRIVACY, privacy);
   }
 
-  /** Names no level: the read is local if the cookie lists the account, and else {@code LATEST}. */
+  /** Names no level, so the read is {@code LATEST} whatever the cookie lists. */
   String getPrivacy(String name) {
     String privacy =
         session.get(createKey(name), ReadOptions.DEFAULT.withFields(PRIVACY)).getString(PRIVACY);

@@ -92,11 +92,7 @@ public record Request(
    * Returns this request with the guarantees that it gets from a token that lists {@code version}.
    */
   public Request withListedVersion(long version) {
-    if (version == 0 || (level != Level.ANY && level != Level.DEFAULT)) {
-      return this;
-    }
-    return createRead(
-        key, level == Level.ANY ? level : Level.MONOTONIC, Math.max(minVersion, version));
+    return isRead() ? withMinVersion(Math.max(minVersion, version)) : this;
   }
 
   /** Returns true if the result can be no older than any earlier one, at any site. */

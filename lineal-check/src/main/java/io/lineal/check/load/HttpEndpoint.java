@@ -199,7 +199,7 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
       case 403 -> throw new AccessDeniedException(body.toString());
       case 412 ->
           Response.createForWrite(Outcome.CONDITION_FAILED, body.required("version").asLong(), -1);
-      case 503 -> Response.createFailure(Outcome.REFUSED, body.path("code").asText());
+      case 409, 503 -> Response.createFailure(Outcome.REFUSED, body.path("code").asText());
       case 504 -> Response.createFailure(Outcome.UNKNOWN, "");
       default ->
           throw new IllegalStateException(

@@ -28,13 +28,19 @@ final class DefaultReadTest {
   }
 
   @Test
-  void acceptsAStaleReadAtTheListedVersion() {
+  void detectsAStaleReadAtTheListedVersion() {
     addReadOfFirstVersion(Level.DEFAULT, 1);
+    assertThat(history.findViolatedProperties()).containsExactly("P6");
+  }
+
+  @Test
+  void acceptsAStaleReadAtTheListedVersionThatNamesALocalLevel() {
+    addReadOfFirstVersion(Level.MONOTONIC, 1);
     assertThat(history.findViolatedProperties()).isEmpty();
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DEFAULT", "ANY"})
+  @EnumSource(names = {"MONOTONIC", "ANY"})
   void detectsAReadBelowTheListedVersion(Level level) {
     addReadOfFirstVersion(level, 2);
     assertThat(history.findViolatedProperties()).containsExactly("P5");

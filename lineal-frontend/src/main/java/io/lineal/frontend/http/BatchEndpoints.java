@@ -2,7 +2,7 @@ package io.lineal.frontend.http;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
-import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -17,12 +17,18 @@ import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ScanPosition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /** The endpoints that read many records: multi-get and scan. */
 record BatchEndpoints(NodeContext node, RecordService records) {
@@ -48,6 +54,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
   private CompletableFuture<Response> readRecords(ApiRequest request) {
     RecordJson json = new RecordJson(node, request.parameters());
     ReadOptions options = request.parameters().getReadOptions();
+    UnaryOperator<VersionedRecord> fieldFilter = request.parameters().createFieldFilter();
+    Executor filterExecutor =
+        request.parameters().hasAmbiguousFields() ? request.worker() : Runnable::run;
+    Set<ReadLevel> levels = ConcurrentHashMap.newKeySet();
     AtomicLong resultBytes = new AtomicLong();
     List<CompletableFuture<byte[]>> results = new ArrayList<>();
     List<Key> keys = readKeys(request.message().body(), json.nameEncoding());
@@ -65,22 +75,30 @@ record BatchEndpoints(NodeContext node, RecordService records) {
       results.add(
           records
               .read(request.caller(), key, options, session)
+              .thenApplyAsync(fieldFilter, filterExecutor)
               .thenApply(record -> admitRecord(record, resultBytes, request.caller()))
               .thenApplyAsync(
-                  record -> formatRecord(record, json, request.caller()), request.worker())
+                  record -> {
+                    if (record.getLevel() != null) {
+                      levels.add(record.getLevel());
+                    }
+                    return formatRecord(record, json, request.caller());
+                  },
+                  request.worker())
               .exceptionally(failure -> formatFailure(key, failure, request.caller())));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
             _ ->
                 Response.ofJson(
-                    generator -> {
-                      generator.writeArrayFieldStart("records");
-                      for (CompletableFuture<byte[]> result : results) {
-                        generator.writeRawValue(new String(result.join(), UTF_8).strip());
-                      }
-                      generator.writeEndArray();
-                    }),
+                        generator -> {
+                          generator.writeArrayFieldStart("records");
+                          for (CompletableFuture<byte[]> result : results) {
+                            generator.writeRawValue(new String(result.join(), UTF_8).strip());
+                          }
+                          generator.writeEndArray();
+                        })
+                    .withLevel(levels.isEmpty() ? null : Collections.min(levels)),
             request.worker());
   }
 
@@ -112,9 +130,9 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     if (resultBytes.addAndGet(record.getEncoding().length) > MAX_RESULT_BYTES) {
       caller.results().releaseBytes(record.getEncoding().length);
       throw new Problem(
-          SERVICE_UNAVAILABLE,
+          REQUEST_ENTITY_TOO_LARGE,
           "response_too_large",
-          "the records exceed " + MAX_RESULT_BYTES + " bytes; request this key again");
+          "the records exceed " + MAX_RESULT_BYTES + " bytes; request this key with fewer others");
     }
     return record;
   }

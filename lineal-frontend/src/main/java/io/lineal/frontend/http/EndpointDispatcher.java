@@ -125,7 +125,7 @@ final class EndpointDispatcher {
               .toResponse()
               .withHeader(HttpHeaderNames.ALLOW, allowed));
     }
-    Parameters parameters = new Parameters(uri.parameters());
+    Parameters parameters = new Parameters(uri.parameters(), uri.rawQuery());
     // Links, cache busters and probes add parameters, which only the API could misread.
     if (path.startsWith(API_PREFIX)) {
       parameters.checkNames(route.parameterNames());

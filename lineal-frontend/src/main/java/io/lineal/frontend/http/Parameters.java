@@ -3,7 +3,9 @@ package io.lineal.frontend.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.ReadOptions;
+import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.FieldNameList;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import java.time.Duration;
@@ -11,10 +13,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The query parameters of a request. Each character of a value stands for one byte. */
-record Parameters(Map<String, List<String>> values) {
+record Parameters(Map<String, List<String>> values, String rawQuery) {
+  private static final Pattern ENCODED_COMMA = Pattern.compile("(^|&)fields=[^&]*%2[cC]");
+
   static final List<String> READ_NAMES =
       List.of("consistency", "min_version", "fields", "timeout_ms", "encoding", "name_encoding");
 
@@ -99,12 +105,30 @@ record Parameters(Map<String, List<String>> values) {
   }
 
   ReadOptions getReadOptions() {
+    List<byte[]> fieldNames = getFieldNames();
     return new ReadOptions(
         values.containsKey("consistency") ? getChoice("consistency", ReadLevel.LATEST) : null,
         getNumber("min_version", 0, 0, Long.MAX_VALUE),
-        getFieldNames(),
+        hasAmbiguousFields() ? null : fieldNames,
         getTimeout(),
         /* borrowed= */ false);
+  }
+
+  /** Returns what completes the selection of fields in a result of {@link #getReadOptions}. */
+  UnaryOperator<VersionedRecord> createFieldFilter() {
+    if (!hasAmbiguousFields()) {
+      return UnaryOperator.identity();
+    }
+    FieldNameList list =
+        new FieldNameList(String.join(",", values.get("fields")).getBytes(ISO_8859_1));
+    return record -> record.selectFields(list.findNames(record.createCursor()));
+  }
+
+  /** An encoded comma is part of a name, or a separator that the caller's library has encoded. */
+  boolean hasAmbiguousFields() {
+    return values.containsKey("fields")
+        && getNameEncoding() == TextEncoding.UTF8
+        && ENCODED_COMMA.matcher(rawQuery).find();
   }
 
   private @Nullable List<byte[]> getFieldNames() {

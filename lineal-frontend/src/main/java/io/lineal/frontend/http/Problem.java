@@ -68,7 +68,8 @@ final class Problem extends RuntimeException {
         switch (refusal.getStatus()) {
           case TOO_LARGE -> REQUEST_ENTITY_TOO_LARGE;
           case INVALID -> BAD_REQUEST;
-          case NOT_AN_INTEGER, OVERFLOW -> HttpResponseStatus.CONFLICT;
+          case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+          case NOT_AN_INTEGER, OVERFLOW, VERSION_NOT_FOUND -> HttpResponseStatus.CONFLICT;
           default -> SERVICE_UNAVAILABLE;
         };
     return new Problem(status, refusal.getStatus().name().toLowerCase(Locale.ROOT), detail);

@@ -25,6 +25,7 @@ import io.lineal.protocol.SiteNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
@@ -90,6 +91,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
   private CompletableFuture<Response> readRecord(ApiRequest request) {
     RecordJson json = new RecordJson(node, request.parameters());
     Conditions conditions = Conditions.parse(request.message().head().headers());
+    UnaryOperator<VersionedRecord> fieldFilter = request.parameters().createFieldFilter();
     return records
         .read(
             request.caller(),
@@ -99,8 +101,12 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         .thenCompose(
             record ->
                 CompletableFuture.supplyAsync(
-                    () -> describeRead(record, conditions, json).withVersion(record.getVersion()),
+                    () ->
+                        describeRead(fieldFilter.apply(record), conditions, json)
+                            .withVersion(record.getVersion())
+                            .withLevel(record.getLevel()),
                     record.getEncoding().length <= EndpointDispatcher.MAX_INLINE_BYTES
+                            && !request.parameters().hasAmbiguousFields()
                         ? Runnable::run
                         : request.worker()));
   }

@@ -1,8 +1,11 @@
 package io.lineal.frontend.http;
 
+import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.ReadLevel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A response.
@@ -29,6 +32,13 @@ record Response(HttpResponseStatus status, String headerLines, byte[] body) {
       throw new IllegalArgumentException("the value of header " + name + " has a line break");
     }
     return new Response(status, headerLines + name + ": " + value + "\r\n", body);
+  }
+
+  /** States the level at which the read was served, if it is known. */
+  Response withLevel(@Nullable ReadLevel level) {
+    return level == null
+        ? this
+        : withHeader("Lineal-Consistency", ConsistencyRules.formatLevel(level));
   }
 
   Response withVersion(long version) {

@@ -24,7 +24,9 @@ public record Caller(
     results.reserveBytes(encoding.length);
     return policy.hasExcludedFields()
         ? new VersionedRecord(
-            record.getKey(), policy.removeExcludedFields(encoding, encoding.length))
+            record.getKey(),
+            policy.removeExcludedFields(encoding, encoding.length),
+            record.getLevel())
         : record;
   }
 }

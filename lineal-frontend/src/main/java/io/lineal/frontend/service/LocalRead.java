@@ -70,7 +70,7 @@ final class LocalRead implements Responder {
   public void respond(long requestId, Status status, int affectedCount, byte[] bytes, int length) {
     try {
       if (status == Status.OK) {
-        VersionedRecord record = new VersionedRecord(key, Arrays.copyOf(bytes, length));
+        VersionedRecord record = new VersionedRecord(key, Arrays.copyOf(bytes, length), level);
         List<byte[]> fieldNames = options.fieldNames();
         result.complete(fieldNames == null ? record : record.selectFields(fieldNames));
       } else {

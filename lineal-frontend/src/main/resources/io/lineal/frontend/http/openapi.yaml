@@ -35,6 +35,7 @@ paths:
         "200": {$ref: "#/components/responses/Record"}
         "304": {description: If-None-Match names the version that was read.}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Problem"}
         "412": {$ref: "#/components/responses/ConditionFailed"}
         "503": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Problem"}
@@ -335,8 +336,8 @@ components:
       name: consistency
       in: query
       description: >-
-        Without it a read is at latest, or at the operator's default, unless the session token lists
-        the key. It is then answered at this site, at that version or later.
+        Without it a read is at latest, or at the operator's default, even with a session token.
+        The response's Lineal-Consistency header has the level at which it was served.
       schema: {type: string, enum: [any, monotonic, latest]}
     Fields:
       name: fields

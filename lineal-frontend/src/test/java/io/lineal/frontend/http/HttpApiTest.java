@@ -179,7 +179,7 @@ final class HttpApiTest {
         .hasValue(token);
 
     String newer = SessionToken.parse(token).withVersion(Key.of("k"), 9).encode();
-    assertProblem(sendGet(PATH, "Lineal-Session", newer), 503, "minimum version");
+    assertProblem(sendGet(PATH, "Lineal-Session", newer), 409, "minimum version");
     assertProblem(
         sendGet(PATH, "Lineal-Session", token.substring(1)), 400, "invalid session token");
     assertProblem(

@@ -3,6 +3,7 @@ package io.lineal.frontend.http;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.SessionToken;
 import io.lineal.config.Settings;
@@ -48,7 +49,7 @@ final class HttpReadLevelTest {
           """
           latest | any    |           | NONE       | LATEST    | 0 | 2
           latest | any    |           | UNLISTED   | LATEST    | 0 | 2
-          latest | any    |           | LISTED     | MONOTONIC | 1 | 2
+          latest | any    |           | LISTED     | LATEST    | 1 | 2
           latest | any    |           | OVERFLOWED | LATEST    | 0 | 2
           latest | any    | any       | NONE       | ANY       | 0 | 0
           latest | any    | any       | LISTED     | ANY       | 1 | 1
@@ -57,6 +58,7 @@ final class HttpReadLevelTest {
           latest | any    | monotonic | OVERFLOWED | LATEST    | 0 | 2
           latest | any    | latest    | LISTED     | LATEST    | 1 | 2
           any    | any    |           | UNLISTED   | ANY       | 0 | 2
+          any    | any    |           | LISTED     | ANY       | 1 | 2
           any    | any    |           | OVERFLOWED | LATEST    | 0 | 2
           any    | latest |           | LISTED     | LATEST    | 1 | 2
           any    | latest | any       | NONE       | LATEST    | 0 | 0
@@ -114,6 +116,42 @@ final class HttpReadLevelTest {
       if (keyCount <= SessionToken.MAX_KEY_COUNT) {
         assertThat(keys).allMatch(key -> token.getVersion(Key.of(key)) == 1);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "b%2Cc | b;b,c",
+        "a%2cb%2Cc | a;b;b,c",
+        "a,b%2Cc | a;b;b,c",
+        "a,b | a;b",
+        "b%2Cd | b"
+      })
+  void encodedCommaIsASeparatorOrPartOfAName(String list, String expectedNames) throws Exception {
+    try (TestNode node = new TestNode()) {
+      node.getSite().update("k", Map.of("a", "1", "b", "2", "b,c", "3", "b,dd", "4"));
+      for (HttpRequest.Builder request :
+          List.of(
+              createRequest(node, "/v1/records/k?fields=" + list, TokenState.NONE),
+              createRequest(node, "/v1/multi-get?fields=" + list, TokenState.NONE)
+                  .POST(HttpRequest.BodyPublishers.ofString("{\"keys\":[\"k\"]}")))) {
+        String body = client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+        assertThat(new ObjectMapper().readTree(body).findValue("fields").fieldNames())
+            .toIterable()
+            .containsExactly(expectedNames.split(";", -1));
+      }
+    }
+  }
+
+  @Test
+  void versionThatWasNeverCommittedIsAConflict() throws Exception {
+    try (TestNode node = new TestNode()) {
+      HttpRequest request =
+          createRequest(node, "/v1/records/k?min_version=5", TokenState.NONE).build();
+      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(409);
     }
   }
 

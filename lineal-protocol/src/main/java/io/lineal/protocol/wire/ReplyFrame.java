@@ -3,12 +3,15 @@ package io.lineal.protocol.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a read or a write, or refuses a scan.
  *
+ * @param affectedCount for a read's {@code OK} reply, 0 or the result of {@link #encodeLevel}
  * @param record a record, a record header or nothing, as {@link Status} describes; for {@code
  *     INVALID} and {@code FORBIDDEN} the cause in UTF-8
  */
@@ -18,6 +21,18 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
   public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Long.BYTES + 1 + Short.BYTES;
 
   private static final Status[] STATUSES = Status.values();
+
+  private static final ReadLevel[] LEVELS = ReadLevel.values();
+
+  /** Returns the affected count that states the {@code level} which a node selected for a read. */
+  public static int encodeLevel(ReadLevel level) {
+    return FrameEncoding.getCode(level) + 1;
+  }
+
+  /** Returns the level that a read's reply states, or null if it is the one that the read named. */
+  public static @Nullable ReadLevel decodeLevel(int affectedCount) {
+    return affectedCount < 1 || affectedCount > LEVELS.length ? null : LEVELS[affectedCount - 1];
+  }
 
   public static ReplyFrame createRefusal(long requestId, Status status) {
     return new ReplyFrame(requestId, status, 0, Bytes.EMPTY);
@@ -56,6 +71,10 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
 
   public static long peekRequestId(ByteBuf in) {
     return in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES);
+  }
+
+  public static int peekAffectedCount(ByteBuf in) {
+    return in.getUnsignedShortLE(in.readerIndex() + OVERHEAD_BYTES - Short.BYTES);
   }
 
   private static void writeOutcome(ByteBuf out, long requestId, Status status, int affectedCount) {

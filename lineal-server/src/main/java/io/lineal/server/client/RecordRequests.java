@@ -2,6 +2,7 @@ package io.lineal.server.client;
 
 import io.lineal.config.ConsistencyRules;
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordTooLargeException;
 import io.lineal.protocol.Request;
@@ -58,6 +59,9 @@ final class RecordRequests {
           request.withLevel(
               rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
     }
+    if (read.mode() == ReadFrame.Mode.DEFAULT || request.level() != read.request().level()) {
+      responder = addLevelToReply(request.level(), responder);
+    }
     List<byte[]> fieldNames = read.fieldNames();
     Responder selector =
         fieldNames == null
@@ -68,6 +72,17 @@ final class RecordRequests {
     } else {
       submitter.accept(request, selector);
     }
+  }
+
+  /** Returns what passes a reply to {@code target}, with the level that this node selected. */
+  private static Responder addLevelToReply(ReadLevel level, Responder target) {
+    return (requestId, status, affectedCount, record, recordLength) ->
+        target.respond(
+            requestId,
+            status,
+            status == Status.OK ? ReplyFrame.encodeLevel(level) : affectedCount,
+            record,
+            recordLength);
   }
 
   void handleWrite(WriteRequest write, long nowNanos, Responder target) {
