@@ -19,9 +19,7 @@ import io.lineal.protocol.ScanPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -47,7 +45,6 @@ final class SimulatedStore implements RecordStore {
   private final List<Key> cachedKeys = new ArrayList<>();
   private final List<Key> handleKeys = new ArrayList<>();
   private final List<Key> scannedKeys = new ArrayList<>();
-  private final Map<Key, byte[]> patchedValues = new LinkedHashMap<>();
   private final List<Runnable> flushCompletions = new ArrayList<>();
   private Consumer<Key> damageListener = _ -> {};
   private long firstValidHandle;
@@ -107,10 +104,6 @@ final class SimulatedStore implements RecordStore {
 
   /** Must be called after each task of the process. */
   void endTask() {
-    if (!patchedValues.isEmpty()) {
-      patchedValues.forEach(this::storeValue);
-      patchedValues.clear();
-    }
     pinnedKey = null;
     scannedKeys.clear();
     peekedKey = null;
@@ -142,11 +135,10 @@ final class SimulatedStore implements RecordStore {
   }
 
   @Override
-  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
-    Key key = resolveHandle(handle);
-    byte[] value = getValue(key).clone();
-    System.arraycopy(source, sourceOffset, value, offset, length);
-    patchedValues.put(key, value);
+  public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
+    Violation.require(key.equals(resolveHandle(handle)), CONTRACT, "foreign handle for %s", key);
+    storeValue(key, FieldMerger.applyDelta(getValue(key), source, sourceOffset));
+    invalidateHandles();
   }
 
   @Override
@@ -156,7 +148,6 @@ final class SimulatedStore implements RecordStore {
         CONTRACT,
         "put of uncached key %s",
         key);
-    patchedValues.remove(key);
     storeValue(key, Arrays.copyOfRange(source, sourceOffset, sourceOffset + length));
     invalidateHandles();
   }
@@ -192,10 +183,7 @@ final class SimulatedStore implements RecordStore {
             .map(
                 key ->
                     new ScanPage.Entry(
-                        key,
-                        Arrays.copyOf(
-                            patchedValues.getOrDefault(key, disk.getIndexedHeader(key)),
-                            RecordFormat.HEADER_BYTES)))
+                        key, Arrays.copyOf(disk.getIndexedHeader(key), RecordFormat.HEADER_BYTES)))
             .toList(),
         keys.size() < HEADER_PAGE_KEY_COUNT ? null : ScanPosition.after(keys.getLast()));
   }
@@ -349,8 +337,7 @@ final class SimulatedStore implements RecordStore {
 
   @Override
   public void flush(long durationNanos, Runnable onDurable) {
-    // The flush also covers this task's earlier patches, which reach the disk when the task ends.
-    long changeCount = disk.getChangeCount() + patchedValues.size();
+    long changeCount = disk.getChangeCount();
     Runnable completion =
         () -> {
           disk.persistChanges(changeCount);
@@ -449,8 +436,7 @@ final class SimulatedStore implements RecordStore {
   }
 
   private byte[] getValue(Key key) {
-    byte[] patchedValue = patchedValues.get(key);
-    return patchedValue != null ? patchedValue : requireNonNull(disk.getValue(key));
+    return requireNonNull(disk.getValue(key));
   }
 
   private void storeValue(Key key, byte[] value) {

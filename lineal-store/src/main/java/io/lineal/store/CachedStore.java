@@ -48,6 +48,7 @@ final class CachedStore implements PartitionStore {
 
   private final SlotRange slots;
   private final RecordCache cache;
+  private final RecordUpdater updater;
   private final RecordLog log;
   private final StoreTasks tasks;
   private final Cleaner cleaner;
@@ -85,6 +86,7 @@ final class CachedStore implements PartitionStore {
       Runnable onClose) {
     this.slots = slots;
     this.cache = new RecordCache(pool);
+    this.updater = new RecordUpdater(cache);
     this.log = log;
     this.tasks = tasks;
     this.memoryBytes = memoryBytes;
@@ -142,9 +144,12 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
-  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
+  public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
-    cache.patch(handle, offset, source, sourceOffset, length);
+    if (!updater.tryPatch(handle, source, sourceOffset)) {
+      byte[] record = updater.mergeRecord(handle, source, sourceOffset);
+      put(key, record, 0, record.length);
+    }
   }
 
   @Override

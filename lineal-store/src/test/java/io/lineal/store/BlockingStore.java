@@ -45,6 +45,11 @@ record BlockingStore(RecordStore store, Consumer<BooleanSupplier> taskRunner) {
     runWhenWritable(key, () -> store.put(key, value, 0, value.length));
   }
 
+  /** Loads the record of {@code key}, and applies {@code delta} to it. */
+  void applyDelta(Key key, byte[] delta) {
+    runWhenWritable(key, () -> store.applyDelta(key, store.find(key), delta, 0, delta.length));
+  }
+
   /** Runs {@code change} once the store is not full and knows {@code key}. */
   void runWhenWritable(Key key, Runnable change) {
     taskRunner.accept(() -> !store.isFull());

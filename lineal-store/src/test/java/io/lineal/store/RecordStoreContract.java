@@ -7,6 +7,8 @@ import static io.lineal.store.TestRecords.createTaggedKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -80,19 +82,32 @@ public abstract class RecordStoreContract {
   }
 
   @Test
-  protected void patchOfFlushedValueIsDurableAfterNextFlush() throws IOException {
+  protected void deltasOfFlushedValueAreDurableAfterNextFlush() throws IOException {
     BlockingStore store = openBlockingStore();
-    byte[] expected = createRecord(KEY, 1, 100);
+    byte[] first = {'a'};
+    byte[] second = {'b'};
+    byte[] third = {'c'};
+    byte[] expected =
+        createRecord(1, new FieldsBuilder().set(first, new byte[900]).set(second, new byte[] {1}));
     store.put(KEY, expected);
     store.flush();
 
-    store.runWhenWritable(
-        KEY, () -> store.store().patch(store.store().find(KEY), 98, new byte[] {1, 2, 3}, 1, 2));
-    store.flush();
+    for (FieldsBuilder changes :
+        List.of(
+            new FieldsBuilder().set(second, new byte[] {2}),
+            new FieldsBuilder().set(second, new byte[] {3, 4}),
+            new FieldsBuilder(),
+            new FieldsBuilder().set(third, new byte[] {5}),
+            new FieldsBuilder().remove(second))) {
+      byte[] delta = createRecord(RecordFormat.getVersion(expected, 0) + 1, changes);
+      expected = FieldMerger.applyDelta(expected, delta, 0);
+      store.applyDelta(KEY, delta);
+      assertThat(store.get(KEY)).isEqualTo(expected);
+      store.flush();
 
-    expected[98] = 2;
-    expected[99] = 3;
-    assertThat(openBlockingStore().get(KEY)).isEqualTo(expected);
+      store = openBlockingStore();
+      assertThat(store.get(KEY)).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -105,8 +105,6 @@ final class StoreBenchmark {
           });
       measureOperation("find absent", index -> records.find(absentKeys[index]));
       measureOperation(
-          "find, patch", index -> records.patch(records.find(keys[index]), 24, source, 24, 256));
-      measureOperation(
           "put, new size", index -> records.put(keys[index], source, 0, lengths[index]));
       measureScan("scan, rejecting", (_, _) -> false);
       measureScan("scan, accepting", (_, _) -> true);
@@ -125,7 +123,8 @@ final class StoreBenchmark {
       for (int round = 0; round < CHECKPOINT_COUNT; round++) {
         for (int index = 0; index < recordCount; index++) {
           if (random.nextDouble() < dirtyFraction) {
-            store.store().patch(store.store().find(TestRecords.createKey(index)), 0, buffer, 0, 8);
+            Key key = TestRecords.createKey(index);
+            store.put(key, TestRecords.createRecord(key, 2 + round, chooseLength()));
             dirtyCount++;
           }
         }

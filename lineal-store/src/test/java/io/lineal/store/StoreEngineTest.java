@@ -140,8 +140,10 @@ final class StoreEngineTest {
 
     assertThatThrownBy(() -> store.put(foreignKey, record, 0, 100)).hasMessageContaining("slot");
     assertThatThrownBy(() -> store.put(key, record, 0, 23)).hasMessageContaining("23 bytes");
-    assertThatThrownBy(() -> store.patch(store.find(key), 99, record, 0, 2))
+    assertThatThrownBy(() -> store.applyDelta(key, store.find(key), record, 99, 2))
         .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(() -> store.applyDelta(key, store.find(key), record, 0, 100))
+        .hasMessageContaining("present record");
     store.close();
     assertThatThrownBy(() -> store.find(key)).hasMessageContaining("closed");
   }

@@ -3,6 +3,10 @@ package io.lineal.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -31,6 +35,7 @@ final class StoreModelTest {
   private static final int CRASH_INTERVAL = 15_000;
   private static final int KEY_COUNT = 3000;
   private static final int MAX_PENDING_COUNT = 50;
+  private static final int MAX_FIELD_COUNT = 80;
 
   @ParameterizedTest(name = "seed {0}, cache of {1} MiB, {2}% of keys in one slot")
   @CsvSource({"1, 1, 0", "2, 1, 90", "3, 3, 50", "4, 7, 50", "5, 8, 100", "6, 9, 70", "7, 64, 60"})
@@ -80,7 +85,7 @@ final class StoreModelTest {
       } else if (choice < 650) {
         runWhenCached(key, () -> putRecord(key));
       } else if (choice < 990) {
-        runWhenCached(key, () -> patchRecord(key));
+        runWhenCached(key, () -> updateRecord(key));
       } else if (choice < 999) {
         startScan(key);
       } else if (flushing) {
@@ -167,25 +172,55 @@ final class StoreModelTest {
       verifyRead(key);
       int maxLength = random.nextInt(1000) == 0 ? 400_000 : 4000;
       int length = random.nextInt(RecordFormat.HEADER_BYTES, maxLength);
-      byte[] value = TestRecords.createRecord(key, ++lastVersion, length);
-      store.store().put(key, value, 0, length);
+      byte[] value =
+          random.nextInt(4) == 0
+              ? TestRecords.createRecord(key, ++lastVersion, length)
+              : createRecordWithFields(length);
+      store.store().put(key, value, 0, value.length);
       recordVersion(key, value);
     }
 
-    private void patchRecord(Key key) {
+    private byte[] createRecordWithFields(int length) {
+      FieldsBuilder fields = new FieldsBuilder();
+      int fieldCount = random.nextInt(1, MAX_FIELD_COUNT);
+      for (int index = 0; index < fieldCount; index++) {
+        fields.set(new byte[] {(byte) (2 * index)}, createValue(length / fieldCount));
+      }
+      return TestRecords.createRecord(++lastVersion, fields);
+    }
+
+    /** Mostly overwrites values of the same length, and else resizes, removes or adds fields. */
+    private void updateRecord(Key key) {
       verifyRead(key);
       byte[] value = store.getCached(key);
-      if (value == null) {
+      if (value == null || !RecordFormat.isPresent(value, 0)) {
         return;
       }
-      int offset = random.nextInt(value.length);
-      value[offset] += (byte) (offset < RecordFormat.HEADER_BYTES ? 0 : 1);
-      RecordFormat.setState(value, ++lastVersion, 0, false);
-      RecordFormat.setLastMutation(value, 1, lastVersion);
-      long handle = store.store().find(key);
-      store.store().patch(handle, 0, value, 0, RecordFormat.HEADER_BYTES);
-      store.store().patch(handle, offset, value, offset, 1);
-      recordVersion(key, value);
+      FieldsBuilder changes = new FieldsBuilder();
+      int fieldCount = FieldsFormat.getCount(value, RecordFormat.HEADER_BYTES);
+      for (FieldCursor field = new FieldCursor(value, RecordFormat.HEADER_BYTES); field.next(); ) {
+        int choice = random.nextInt(10 * fieldCount);
+        if (choice < 12) {
+          changes.set(field.copyName(), createValue(field.getValueLength()));
+        } else if (choice < 14) {
+          changes.set(field.copyName(), createValue(random.nextInt(200)));
+        } else if (choice == 14) {
+          changes.remove(field.copyName());
+        }
+      }
+      if (random.nextInt(10) == 0) {
+        changes.set(new byte[] {(byte) random.nextInt(2 * MAX_FIELD_COUNT)}, createValue(20));
+      }
+      byte[] delta = TestRecords.createRecord(++lastVersion, changes);
+      store.store().applyDelta(key, store.store().find(key), delta, 0, delta.length);
+      recordVersion(key, FieldMerger.applyDelta(value, delta, 0));
+    }
+
+    private byte[] createValue(int length) {
+      byte[] value = new byte[length];
+      random.nextBytes(value);
+      Arrays.fill(value, 0, length / 2, (byte) 0);
+      return value;
     }
 
     private void recordVersion(Key key, byte[] value) {

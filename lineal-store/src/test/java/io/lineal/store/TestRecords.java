@@ -28,6 +28,18 @@ final class TestRecords {
     return RecordFormat.withExpiry(record, expiryMillis);
   }
 
+  /**
+   * Returns a present record, or a delta, whose mutation has origin 1 and the sequence {@code
+   * version}.
+   */
+  static byte[] createRecord(long version, FieldsBuilder fields) {
+    byte[] record =
+        RecordFormat.withOnlyFields(new byte[RecordFormat.HEADER_BYTES], fields.build());
+    RecordFormat.setState(record, version, 0, true);
+    RecordFormat.setLastMutation(record, 1, version);
+    return record;
+  }
+
   /** Returns a key in the one slot that all tagged keys share. */
   static Key createTaggedKey(int index) {
     return Key.of("{tag}:" + index);

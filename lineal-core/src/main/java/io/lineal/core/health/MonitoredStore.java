@@ -25,9 +25,9 @@ final class MonitoredStore extends ForwardingStore {
   }
 
   @Override
-  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
+  public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
     monitor.countChange(length);
-    store.patch(handle, offset, source, sourceOffset, length);
+    store.applyDelta(key, handle, source, sourceOffset, length);
   }
 
   @Override

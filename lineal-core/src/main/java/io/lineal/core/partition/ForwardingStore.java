@@ -63,8 +63,8 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
-  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
-    store.patch(handle, offset, source, sourceOffset, length);
+  public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
+    store.applyDelta(key, handle, source, sourceOffset, length);
   }
 
   @Override

@@ -8,11 +8,9 @@ import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
-import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import java.util.Arrays;
@@ -36,17 +34,14 @@ public final class Records {
   /** M9: an absent key under the insert record at index i, above 0, has this handle minus i. */
   private static final long ABSENT_UNDER_PREFIX = -5;
 
-  private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
-
   private final RecordStore store;
   private final RecordRepairer repairer;
 
   private final ExpiryClock expiryClock;
   private final byte[] header = new byte[HEADER_BYTES];
   private final byte[] uncachedHeader = new byte[HEADER_BYTES];
-  private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
   private final DisputedMutations disputedUpdates = new DisputedMutations();
-  private byte[] buffer = new byte[FIELDS_HEADER_END];
+  private byte[] buffer = new byte[HEADER_BYTES];
 
   private InsertTable insertTable;
   private List<byte[]> absentRecords;
@@ -240,10 +235,8 @@ public final class Records {
       store.putDelta(key, bytes, recordOffset, change.getRecordLength());
     } else if (repairer.isPlaceholder(handle)) {
       repairer.advancePlaceholder(key, change);
-    } else if (!tryPatch(handle, bytes, recordOffset)) {
-      byte[] previous = readPrefix(handle, store.getLength(handle));
-      byte[] record = FieldMerger.applyDelta(previous, bytes, recordOffset);
-      store.put(key, record, 0, record.length);
+    } else {
+      store.applyDelta(key, handle, bytes, recordOffset, change.getRecordLength());
     }
   }
 
@@ -299,30 +292,6 @@ public final class Records {
         RecordFormat.createDamaged(delta.getVersion(), delta.getOrigin(), delta.getSequence());
     store.put(key, placeholder, 0, placeholder.length);
     repairer.handleDamage(key);
-  }
-
-  /** Overwrites values in the store if the delta leaves the record's directory as it is. */
-  private boolean tryPatch(long handle, byte[] delta, int deltaOffset) {
-    int valuesOffset =
-        FieldsFormat.getValuesOffset(readPrefix(handle, FIELDS_HEADER_END), HEADER_BYTES);
-    FieldCursor existing =
-        new FieldCursor(readPrefix(handle, HEADER_BYTES + valuesOffset), HEADER_BYTES);
-    FieldCursor change = new FieldCursor(delta, deltaOffset + HEADER_BYTES);
-    for (int index = 0; change.next(); index++) {
-      if (change.isRemoval()
-          || !existing.advanceTo(change)
-          || existing.getValueLength() != change.getValueLength()) {
-        return false;
-      }
-      patchOffsets[index] = existing.getValueOffset();
-    }
-    change = new FieldCursor(delta, deltaOffset + HEADER_BYTES);
-    for (int index = 0; change.next(); index++) {
-      store.patch(
-          handle, patchOffsets[index], delta, change.getValueOffset(), change.getValueLength());
-    }
-    store.patch(handle, 0, delta, deltaOffset, HEADER_BYTES);
-    return true;
   }
 
   private byte[] readPrefix(long handle, int length) {

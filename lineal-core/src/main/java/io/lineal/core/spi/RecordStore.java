@@ -24,10 +24,10 @@ public interface RecordStore extends RecordReader {
   void read(long handle, int offset, byte[] target, int targetOffset, int length);
 
   /**
-   * Overwrites part of a value that has no expiry time. All patches of one task to one value are
-   * persisted atomically.
+   * Applies a record header and field changes to the present record that {@link #find} has returned
+   * for {@code key}. Like {@link #put}, it invalidates handles.
    */
-  void patch(long handle, int offset, byte[] source, int sourceOffset, int length);
+  void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length);
 
   /**
    * Stores a value. {@link #find}, {@link #peekUncached} or {@link #scanHeaders} must have known

@@ -15,6 +15,7 @@ import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -147,13 +148,9 @@ class RecordsDerivationTest {
               arguments[2],
               (int) arguments[3],
               (int) arguments[4]);
-      case "patch" ->
-          System.arraycopy(
-              arguments[2],
-              (int) arguments[3],
-              storedRecord,
-              (int) arguments[1],
-              (int) arguments[4]);
+      case "applyDelta" ->
+          storedRecord =
+              FieldMerger.applyDelta(storedRecord, (byte[]) arguments[2], (int) arguments[3]);
       case "put" -> {
         int offset = (int) arguments[2];
         storedRecord =
