@@ -32,6 +32,7 @@ import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -114,6 +115,11 @@ public final class PartitionReplica implements Replica {
     this.onRoutingChange = onRoutingChange;
     role.start();
     runTick();
+  }
+
+  @Override
+  public void setFormatLevelListener(Consumer<FormatLevel> listener) {
+    partition.state().setFormatLevelListener(listener);
   }
 
   @Override

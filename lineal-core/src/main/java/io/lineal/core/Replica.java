@@ -4,6 +4,7 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
@@ -25,6 +26,12 @@ public interface Replica {
    *     or {@link ReplicaStatus#healthy} changes
    */
   void start(Runnable onRoutingChange);
+
+  /**
+   * U3: passes the replica's format level to {@code listener} now, and a raised one before the
+   * replica stores anything at that level.
+   */
+  void setFormatLevelListener(Consumer<FormatLevel> listener);
 
   /** Serves a validated request for a key of this partition. */
   void handleRequest(Request request, Responder responder);

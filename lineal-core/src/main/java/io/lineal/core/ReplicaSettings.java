@@ -1,6 +1,7 @@
 package io.lineal.core;
 
 import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
 
 /**
@@ -24,6 +25,7 @@ import java.time.Duration;
  * @param tombstoneRetention G1: the age at which a tombstone may be purged
  * @param versionBase C5: every version of this cluster's generation is above it
  * @param queueId F9: a random number that is equal for all logs of the site's queue, and not 0
+ * @param initialFormatLevel U2: the level of a new cluster, if this replica chooses its ID
  */
 public record ReplicaSettings(
     int site,
@@ -44,7 +46,8 @@ public record ReplicaSettings(
     Duration feedRetention,
     Duration tombstoneRetention,
     long versionBase,
-    long queueId) {
+    long queueId,
+    FormatLevel initialFormatLevel) {
 
   /** S2: returns the log that is kept during a copy, at its sources and at its receiver. */
   public long getExtendedRetentionBytes() {

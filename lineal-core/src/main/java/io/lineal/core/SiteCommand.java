@@ -47,6 +47,9 @@ public sealed interface SiteCommand {
   /** K1: declares {@code lostSites} lost. Any surviving site accepts this command. */
   record Takeover(SiteSet lostSites) implements SiteCommand {}
 
+  /** U3: logs the current format level. Every node of the cluster must be able to read it. */
+  record RaiseFormatLevel() implements SiteCommand {}
+
   /** F10: tells a cut-off site the incarnation of its fence by partition, or 0 for no fence. */
   record Retire(List<Integer> incarnations) implements SiteCommand {}
 }

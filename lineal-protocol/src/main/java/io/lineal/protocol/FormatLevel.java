@@ -8,5 +8,18 @@ public enum FormatLevel {
   /** The formats of 0.2.1, so nodes of both releases can share the cluster and be rolled back. */
   PREVIOUS,
   /** The formats of this release. Every node of every site reads them. */
-  CURRENT
+  CURRENT;
+
+  /** Returns the argument that belongs to this level, such as the version of a format. */
+  public <T> T select(T atPrevious, T atCurrent) {
+    return this == CURRENT ? atCurrent : atPrevious;
+  }
+
+  public boolean isBelow(FormatLevel other) {
+    return compareTo(other) < 0;
+  }
+
+  public FormatLevel max(FormatLevel other) {
+    return isBelow(other) ? other : this;
+  }
 }

@@ -64,6 +64,11 @@ public final class SharedValue<T> {
     return cached;
   }
 
+  public synchronized boolean isStored() throws IOException {
+    loadValue(new Deadline("reading " + path, TIMEOUT));
+    return cachedVersion != MetadataStore.ABSENT;
+  }
+
   /** Stores {@code value} unless there is one, and returns the stored value. */
   public synchronized T createIfAbsent(T value) throws IOException {
     Deadline deadline = new Deadline("creating " + path, TIMEOUT);

@@ -5,6 +5,7 @@ import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
 import io.lineal.core.message.MessageCodec;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.queue.QueueFormats;
 import io.lineal.server.placement.NodeMessage;
@@ -18,34 +19,37 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The version of each format that this build's nodes store or send. A build reads only the versions
- * that it writes, so two builds can share a cluster if and only if all are equal.
+ * The version of each format that this build's nodes store or send, at each {@link FormatLevel}. A
+ * node reports those of its level.
  */
 public final class FormatVersions {
   private FormatVersions() {}
 
-  public static Map<String, Integer> getVersions() {
-    Map<String, Integer> versions = new TreeMap<>(QueueFormats.getVersions());
+  public static Map<String, Integer> getVersions(FormatLevel level) {
+    Map<String, Integer> versions = new TreeMap<>(QueueFormats.getVersions(level));
     versions.put("wire_protocol", HelloFrame.VERSION);
-    versions.put("peer_message", MessageCodec.FORMAT_VERSION);
+    versions.put("peer_message", level.select(MessageCodec.FORMAT_VERSION, 6));
     versions.put("node_message", NodeMessage.VERSION);
     versions.put("placement", PlacementFormat.VERSION);
     versions.put("session_token", (int) SessionToken.FORMAT_VERSION);
-    versions.put("log_entry", LogEntry.FORMAT_VERSION);
-    versions.put("checkpoint", Progress.CHECKPOINT_FORMAT_VERSION);
+    versions.put("log_entry", LogEntry.getFormatVersion(level));
+    versions.put("checkpoint", Progress.getCheckpointFormatVersion(level));
     versions.put("feed_position", FeedCursor.FORMAT_VERSION);
     versions.put("store", StoreEngine.FORMAT_VERSION);
-    versions.put("data_directory", DataDirectory.FORMAT_VERSION);
+    versions.put("data_directory", DataDirectory.getFormatVersion(level));
     return versions;
   }
 
   /**
    * Compares this build's versions with those that {@code node} reported.
    *
-   * @throws IllegalStateException if any differs, or only one of the builds has a format
+   * @throws IllegalStateException unless they are those of one of this build's levels
    */
   public static void checkCompatible(String node, Map<String, Integer> nodeVersions) {
-    Map<String, Integer> ownVersions = getVersions();
+    if (getVersions(FormatLevel.PREVIOUS).equals(nodeVersions)) {
+      return;
+    }
+    Map<String, Integer> ownVersions = getVersions(FormatLevel.CURRENT);
     List<String> mismatches =
         Stream.concat(ownVersions.keySet().stream(), nodeVersions.keySet().stream())
             .distinct()

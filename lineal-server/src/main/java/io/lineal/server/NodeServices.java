@@ -238,7 +238,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
         config.settings().generation(),
         config.settings().tombstoneRetention().toMillis(),
         isReady(),
-        FormatVersions.getVersions(),
+        FormatVersions.getVersions(router.getEnvironment().formatLevel().get()),
         ProcessHandle.current().pid(),
         ProcessUsage.readCpuSeconds(),
         ProcessUsage.readResidentBytes(),

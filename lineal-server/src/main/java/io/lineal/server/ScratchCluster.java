@@ -11,6 +11,7 @@ import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.MalformedFrameException;
@@ -100,6 +101,7 @@ final class ScratchCluster implements AutoCloseable {
     List<StoreEngine> engines = new ArrayList<>();
     for (StorageNodeConfig node : config.getStorageNodes()) {
       directories.add(resources.add(DataDirectory.open(config, node)));
+      directories.getLast().getFormatLevel().setInitialLevel(FormatLevel.CURRENT);
       engines.add(
           resources.add(
               new StoreEngine(

@@ -11,6 +11,7 @@ import io.lineal.frontend.EventLoops;
 import io.lineal.frontend.Frontend;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeView;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.ClusterIdentity;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMismatchException;
@@ -51,9 +52,11 @@ public final class StorageNode implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final ClusterConfig config;
   private final StorageNodeConfig self;
+  private final FormatLevel newClusterLevel;
   private volatile Duration drainDelay = Duration.ZERO;
 
-  private StorageNode(ClusterConfig config, StorageNodeConfig self) {
+  private StorageNode(ClusterConfig config, StorageNodeConfig self, FormatLevel newClusterLevel) {
+    this.newClusterLevel = newClusterLevel;
     this.config = config;
     this.self = self;
   }
@@ -65,10 +68,19 @@ public final class StorageNode implements AutoCloseable {
    * @throws IOException if a port is in use, or the data directory is locked or another node's
    */
   public static StorageNode start(ClusterConfig config, String nodeName) throws IOException {
+    return start(config, nodeName, FormatLevel.CURRENT);
+  }
+
+  /**
+   * Like the other {@code start}. Tests choose {@code newClusterLevel}, which an existing cluster
+   * ignores.
+   */
+  public static StorageNode start(
+      ClusterConfig config, String nodeName, FormatLevel newClusterLevel) throws IOException {
     if (!(config.getNode(nodeName) instanceof StorageNodeConfig self)) {
       throw new IllegalArgumentException("node " + nodeName + " is not a storage node");
     }
-    StorageNode node = new StorageNode(config, self);
+    StorageNode node = new StorageNode(config, self, newClusterLevel);
     try {
       node.startComponents();
       return node;
@@ -191,7 +203,7 @@ public final class StorageNode implements AutoCloseable {
 
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {
     try {
-      directory.saveQueueId(joinQueue(queue, directory.getQueueId(), services));
+      directory.saveQueueId(joinQueue(queue, directory, services));
       queue.persistCommittedPositions(directory.getCommittedPositionsFile());
 
       services.getPlacementService().run();
@@ -203,7 +215,7 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  private UUID joinQueue(QueueClient queue, @Nullable UUID rememberedQueueId, NodeServices services)
+  private UUID joinQueue(QueueClient queue, DataDirectory directory, NodeServices services)
       throws QueueMismatchException, InterruptedException {
     List<String> siteNames = config.getSiteNames();
     ClusterIdentity identity =
@@ -211,8 +223,15 @@ public final class StorageNode implements AutoCloseable {
             config.name(), siteNames, siteNames.get(self.site()), config.partitionCount());
     while (true) {
       try {
-        UUID queueId = queue.joinCluster(identity, rememberedQueueId);
+        UUID queueId = queue.joinCluster(identity, directory.getQueueId());
         SiteGeneration.checkGeneration(queue, config.settings().generation());
+        if (newClusterLevel == FormatLevel.CURRENT
+            && self.site() == config.sites().getFirst().id()) {
+          boolean hasPlacement = services.getPlacementService().hasStoredPlacement();
+          directory
+              .getFormatLevel()
+              .setInitialLevel(InitialFormatLevel.determineLevel(queue, hasPlacement));
+        }
         services.joinSite(queueId);
         return queueId;
       } catch (IOException e) {

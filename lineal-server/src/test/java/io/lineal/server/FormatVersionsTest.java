@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.lineal.protocol.FormatLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class FormatVersionsTest {
-  private final Map<String, Integer> nodeVersions = new HashMap<>(FormatVersions.getVersions());
+  private final Map<String, Integer> nodeVersions =
+      new HashMap<>(FormatVersions.getVersions(FormatLevel.CURRENT));
 
   @Test
   void refusesAnOlderAndANewerVersionOfEachFormatAndAcceptsTheSame() {
     assertThat(nodeVersions).containsKeys("wire_protocol", "log_entry", "store", "queue_segment");
-    FormatVersions.getVersions()
+    FormatVersions.getVersions(FormatLevel.CURRENT)
         .forEach(
             (name, version) -> {
               for (int otherVersion : List.of(version - 1, version + 1)) {

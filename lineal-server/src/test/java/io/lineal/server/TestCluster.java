@@ -10,6 +10,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
@@ -33,7 +34,14 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Process> processes = new HashMap<>();
   private final Map<Integer, LinealClient> clients = new HashMap<>();
 
+  private final FormatLevel newClusterLevel;
+
   TestCluster(ClusterConfig config) {
+    this(config, FormatLevel.CURRENT);
+  }
+
+  TestCluster(ClusterConfig config, FormatLevel newClusterLevel) {
+    this.newClusterLevel = newClusterLevel;
     this.config = config;
   }
 
@@ -77,7 +85,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   StorageNode startNode(int node) throws IOException {
-    StorageNode started = StorageNode.start(config, getNode(node).name());
+    StorageNode started = StorageNode.start(config, getNode(node).name(), newClusterLevel);
     storageNodes.put(node, started);
     return started;
   }

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,7 +24,8 @@ record Configuration(
     long maxLogBytes,
     FaultRates rates,
     long copyBytesPerSecond,
-    Duration tombstoneRetention) {
+    Duration tombstoneRetention,
+    FormatLevel initialFormatLevel) {
   /** Just above the time for which write IDs are kept (T1). */
   static final Duration SHORT_TOMBSTONE_RETENTION = Duration.ofSeconds(12);
 
@@ -78,7 +80,8 @@ record Configuration(
         maxLogBytes,
         rates,
         copyBytesPerSecond,
-        /* tombstoneRetention= */ Duration.ofDays(1));
+        /* tombstoneRetention= */ Duration.ofDays(1),
+        FormatLevel.CURRENT);
   }
 
   Configuration withTombstoneRetention(Duration retention) {
@@ -93,7 +96,8 @@ record Configuration(
         maxLogBytes,
         rates,
         copyBytesPerSecond,
-        retention);
+        retention,
+        initialFormatLevel);
   }
 
   Configuration withImportsByReference() {
@@ -108,7 +112,24 @@ record Configuration(
         maxLogBytes,
         rates,
         copyBytesPerSecond,
-        tombstoneRetention);
+        tombstoneRetention,
+        initialFormatLevel);
+  }
+
+  Configuration withInitialFormatLevel(FormatLevel level) {
+    return new Configuration(
+        replicaCounts,
+        importsByValue,
+        suspicionTimeout,
+        leaseDuration,
+        historyBytes,
+        memoryBytes,
+        retentionBytes,
+        maxLogBytes,
+        rates,
+        copyBytesPerSecond,
+        tombstoneRetention,
+        level);
   }
 
   static Configuration draw(Environment environment) {
@@ -163,6 +184,7 @@ record Configuration(
         FEED_RETENTION,
         tombstoneRetention,
         /* versionBase= */ 0,
-        queueId);
+        queueId,
+        initialFormatLevel);
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
+import io.lineal.protocol.FormatLevel;
 import java.util.List;
 import java.util.Map;
 
@@ -28,6 +29,10 @@ final class Simulation {
   /** B11: imports are by reference, and a site is destroyed as the others return to old disks. */
   private static final boolean LOSES_IMPORTS = Boolean.getBoolean("simulator.losesImports");
 
+  /** One in this many seeds starts at the previous format level. */
+  private static final int PREVIOUS_LEVEL_SEED_PERIOD =
+      Integer.getInteger("simulator.previousLevelSeedPeriod", 5);
+
   private final Environment environment;
   private final boolean purgesTombstones;
   private final Cluster cluster;
@@ -47,6 +52,9 @@ final class Simulation {
     purgesTombstones = environment.drawBoolean(LOSES_IMPORTS ? 0.5 : PURGE_PROBABILITY);
     if (purgesTombstones) {
       configuration = configuration.withTombstoneRetention(Configuration.SHORT_TOMBSTONE_RETENTION);
+    }
+    if (Math.floorMod(seed, PREVIOUS_LEVEL_SEED_PERIOD) == 0) {
+      configuration = configuration.withInitialFormatLevel(FormatLevel.PREVIOUS);
     }
     environment.trace("seed %d: %s", seed, configuration);
     cluster = new Cluster(environment, configuration);

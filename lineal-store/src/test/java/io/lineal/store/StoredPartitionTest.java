@@ -23,6 +23,7 @@ import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
@@ -311,7 +312,8 @@ final class StoredPartitionTest {
             unused,
             unused,
             0,
-            0);
+            0,
+            FormatLevel.CURRENT);
     return Partition.open(
         new ReplicaRuntime(
             settings, machine, new NoPeers(), new Metrics(), new ExpiryClock(machine), _ -> {}),

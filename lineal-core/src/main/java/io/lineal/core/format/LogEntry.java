@@ -1,5 +1,6 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.FormatLevel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -31,7 +32,6 @@ public record LogEntry(
     Membership membership,
     byte[] bytes,
     int changesOffset) {
-  public static final int FORMAT_VERSION = 5;
 
   public static final long UNKNOWN_EXPORT = -1;
 
@@ -40,6 +40,10 @@ public record LogEntry(
 
   /** Version 3 added values to a byte of {@link Member}, and 4 a flag of {@link Change}. */
   private static final int MIN_FORMAT_VERSION = 2;
+
+  public static int getFormatVersion(FormatLevel level) {
+    return level.select(5, 6);
+  }
 
   public static LogEntry create(
       long epoch,
@@ -50,7 +54,11 @@ public record LogEntry(
       SequenceVector required,
       Membership membership,
       ByteSink changes) {
-    ByteSink header = new ByteSink(256).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
+    ByteSink header =
+        new ByteSink(256)
+            .putByte(getFormatVersion(membership.formatLevel()))
+            .putLong(epoch)
+            .putLong(loggedBytes);
     required.write(
         header.putLong(createdMillis).putLong(deletionLimitMillis).putLong(exportedSequence));
     membership.write(header);
@@ -69,7 +77,8 @@ public record LogEntry(
   }
 
   public static LogEntry parse(byte[] bytes) {
-    ByteBuffer input = Formats.open(bytes, MIN_FORMAT_VERSION, FORMAT_VERSION, "log entry");
+    ByteBuffer input =
+        Formats.open(bytes, MIN_FORMAT_VERSION, getFormatVersion(FormatLevel.CURRENT), "log entry");
     long epoch = input.getLong();
     long loggedBytes = input.getLong();
     long createdMillis = input.getLong();

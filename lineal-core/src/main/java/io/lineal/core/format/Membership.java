@@ -1,5 +1,6 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.RecordFormat;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId F9: a random number that names the cluster for its lifetime, or 0 until known
  * @param members indexed by site ID. Sites beyond its end are unknown
  * @param leaseNanos F3: no leader of this log holds a longer lease. It is never merged
+ * @param formatLevel U1: what the replicas may store and send
  */
 public record Membership(
     long clusterId,
@@ -24,7 +26,8 @@ public record Membership(
     InsertTable insertTable,
     List<LostRange> lostRanges,
     long leaseNanos,
-    PurgeState purge) {
+    PurgeState purge,
+    FormatLevel formatLevel) {
 
   /**
    * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
@@ -47,6 +50,9 @@ public record Membership(
   /** Is set in the member count if a {@link PurgeState} follows the lease. */
   private static final int PURGE_FLAG = 1 << 6;
 
+  /** Is set in the member count at {@link FormatLevel#CURRENT}. */
+  private static final int CURRENT_LEVEL_FLAG = 1 << 5;
+
   public static Membership createInitial(int partition, SiteSet sites) {
     int siteCount = sites.toList().getLast() + 1;
     return new Membership(
@@ -55,13 +61,14 @@ public record Membership(
         InsertTable.createInitial(sites.selectInsertSite(partition), new SequenceVector(siteCount)),
         List.of(),
         /* leaseNanos= */ 0,
-        PurgeState.NONE);
+        PurgeState.NONE,
+        FormatLevel.PREVIOUS);
   }
 
   public static Membership read(ByteBuffer input) {
     long clusterId = input.getLong();
-    int countAndFlag = input.get();
-    Member[] members = new Member[countAndFlag & ~PURGE_FLAG];
+    int countAndFlags = input.get();
+    Member[] members = new Member[countAndFlags & ~(PURGE_FLAG | CURRENT_LEVEL_FLAG)];
     for (int site = 0; site < members.length; site++) {
       members[site] = Member.read(input);
     }
@@ -76,11 +83,13 @@ public record Membership(
         insertTable,
         List.of(lostRanges),
         input.getLong(),
-        (countAndFlag & PURGE_FLAG) == 0 ? PurgeState.NONE : PurgeState.read(input));
+        (countAndFlags & PURGE_FLAG) == 0 ? PurgeState.NONE : PurgeState.read(input),
+        (countAndFlags & CURRENT_LEVEL_FLAG) == 0 ? FormatLevel.PREVIOUS : FormatLevel.CURRENT);
   }
 
   public void write(ByteSink output) {
-    output.putLong(clusterId).putByte(members.size() | (purge.hasStarted() ? PURGE_FLAG : 0));
+    int flags = (purge.hasStarted() ? PURGE_FLAG : 0) | formatLevel.select(0, CURRENT_LEVEL_FLAG);
+    output.putLong(clusterId).putByte(members.size() | flags);
     members.forEach(member -> member.write(output));
     insertTable.write(output);
     output.putInt(lostRanges.size());
@@ -229,6 +238,7 @@ public record Membership(
     return learnsClusterId(other)
         || insertTable.isBehind(other.insertTable)
         || purge.isBehind(other.purge)
+        || formatLevel.isBelow(other.formatLevel)
         || !lostRanges.containsAll(other.lostRanges);
   }
 
@@ -250,7 +260,8 @@ public record Membership(
         learnsClusterId(other) ? other.insertTable : insertTable.merge(other.insertTable),
         Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
         leaseNanos,
-        purge.merge(other.purge));
+        purge.merge(other.purge),
+        formatLevel.max(other.formatLevel));
   }
 
   private boolean adoptsMember(Membership other, int site, int ownSite) {
@@ -264,7 +275,8 @@ public record Membership(
   }
 
   public Membership withClusterId(long newClusterId) {
-    return new Membership(newClusterId, members, insertTable, lostRanges, leaseNanos, purge);
+    return new Membership(
+        newClusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel);
   }
 
   public Membership withMember(int site, Member member) {
@@ -272,17 +284,23 @@ public record Membership(
     changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
     return new Membership(
-        clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos, purge);
+        clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos, purge, formatLevel);
   }
 
   public Membership withInsertTable(InsertTable moved) {
-    return new Membership(clusterId, members, moved, lostRanges, leaseNanos, purge);
+    return new Membership(clusterId, members, moved, lostRanges, leaseNanos, purge, formatLevel);
   }
 
   /** Replaces the parts that belong to no single member. */
   public Membership withSharedStateOf(Membership other) {
     return new Membership(
-        clusterId, members, other.insertTable, other.lostRanges, leaseNanos, other.purge);
+        clusterId,
+        members,
+        other.insertTable,
+        other.lostRanges,
+        leaseNanos,
+        other.purge,
+        formatLevel);
   }
 
   public Membership withLostRange(LostRange range) {
@@ -292,15 +310,24 @@ public record Membership(
         insertTable,
         Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
         leaseNanos,
-        purge);
+        purge,
+        formatLevel);
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
-    return new Membership(clusterId, members, insertTable, lostRanges, newLeaseNanos, purge);
+    return new Membership(
+        clusterId, members, insertTable, lostRanges, newLeaseNanos, purge, formatLevel);
   }
 
   public Membership withPurge(PurgeState newPurge) {
-    return new Membership(clusterId, members, insertTable, lostRanges, leaseNanos, newPurge);
+    return new Membership(
+        clusterId, members, insertTable, lostRanges, leaseNanos, newPurge, formatLevel);
+  }
+
+  /** Never lowers the level. */
+  public Membership raiseFormatLevel(FormatLevel level) {
+    return new Membership(
+        clusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel.max(level));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -26,7 +27,8 @@ public record Progress(
     SequenceVector copied) {
   public static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
 
-  public static final int CHECKPOINT_FORMAT_VERSION = 5;
+  private static final int MAX_CHECKPOINT_FORMAT_VERSION =
+      getCheckpointFormatVersion(FormatLevel.CURRENT);
 
   /** Version 3 added values to a byte of {@link Member}, and 4 widened the stored results. */
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
@@ -34,6 +36,10 @@ public record Progress(
   private static final int COPIED_FORMAT_VERSION = 4;
   private static final int CURSOR_HISTORY_FORMAT_VERSION = 4;
   private static final int DELETION_LIMIT_FORMAT_VERSION = 5;
+
+  public static int getCheckpointFormatVersion(FormatLevel level) {
+    return level.select(5, 6);
+  }
 
   public static Progress createEmpty(int partition, SiteSet sites) {
     Membership membership = Membership.createInitial(partition, sites);
@@ -51,7 +57,7 @@ public record Progress(
   public static Progress parseCheckpoint(byte[] metadata) {
     ByteBuffer input =
         Formats.open(
-            metadata, MIN_CHECKPOINT_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint");
+            metadata, MIN_CHECKPOINT_FORMAT_VERSION, MAX_CHECKPOINT_FORMAT_VERSION, "checkpoint");
     return read(input, /* hasCopied= */ metadata[0] >= COPIED_FORMAT_VERSION);
   }
 
@@ -62,7 +68,7 @@ public record Progress(
     }
     ByteBuffer input =
         Formats.open(
-            metadata, CURSOR_HISTORY_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint");
+            metadata, CURSOR_HISTORY_FORMAT_VERSION, MAX_CHECKPOINT_FORMAT_VERSION, "checkpoint");
     var _ = read(input);
     return Optional.of(input);
   }
@@ -98,7 +104,8 @@ public record Progress(
   }
 
   public byte[] encodeCheckpoint() {
-    ByteSink output = new ByteSink(128).putByte(CHECKPOINT_FORMAT_VERSION);
+    ByteSink output =
+        new ByteSink(128).putByte(getCheckpointFormatVersion(membership.formatLevel()));
     write(output);
     return output.finish();
   }

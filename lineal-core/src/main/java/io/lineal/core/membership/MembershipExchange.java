@@ -13,6 +13,7 @@ import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
+import io.lineal.protocol.FormatLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -212,7 +213,11 @@ final class MembershipExchange {
       }
       adoptAgreedState();
     } else if (sites.stream().allMatch(site -> site.getSite() > runtime.getSite())) {
-      membership.update(pending -> pending.withClusterId(runtime.settings().queueId()));
+      membership.update(
+          pending ->
+              pending
+                  .withClusterId(runtime.settings().queueId())
+                  .raiseFormatLevel(runtime.settings().initialFormatLevel()));
     } else {
       return;
     }
@@ -240,6 +245,8 @@ final class MembershipExchange {
       case SiteCommand.FinishRestore _ when membership.getPending().getRestorePhase().isClosed() ->
           advanceRestore(RestorePhase.FINISHED);
       case SiteCommand.Rebuild _ when isLost() -> startRebuild();
+      case SiteCommand.RaiseFormatLevel _ ->
+          membership.update(pending -> pending.raiseFormatLevel(FormatLevel.CURRENT));
       case SiteCommand.Add(int site) ->
           admissionExpiryNanos.put(site, runtime.getNanos() + SiteCommand.Add.VALIDITY.toNanos());
       default -> {}

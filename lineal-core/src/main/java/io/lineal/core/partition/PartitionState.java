@@ -11,11 +11,13 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Sweep;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class PartitionState {
   private long exportedSequence = LogEntry.UNKNOWN_EXPORT;
   private @Nullable UnauditedCopy unauditedCopy;
   private boolean hasNewCopy;
+  private Consumer<FormatLevel> formatLevelListener = _ -> {};
 
   PartitionState(
       ReplicaRuntime runtime, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
@@ -104,6 +107,17 @@ public final class PartitionState {
 
   public Membership getMembership() {
     return progress.membership();
+  }
+
+  /** U1: returns what this replica may store and send. It reads both levels at any time. */
+  public FormatLevel getFormatLevel() {
+    return getMembership().formatLevel();
+  }
+
+  /** Passes the level to {@code listener} now, and a raised one before anything can store it. */
+  public void setFormatLevelListener(Consumer<FormatLevel> listener) {
+    formatLevelListener = listener;
+    listener.accept(getFormatLevel());
   }
 
   public PurgeState getPurge() {
@@ -508,6 +522,9 @@ public final class PartitionState {
 
   private void advanceTo(
       long position, long loggedBytes, SequenceVector newlyRequired, Membership membership) {
+    if (getFormatLevel().isBelow(membership.formatLevel())) {
+      formatLevelListener.accept(membership.formatLevel());
+    }
     SequenceVector required = progress.required().copy();
     required.raiseTo(newlyRequired);
     progress =

@@ -3,8 +3,12 @@ package io.lineal.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -129,9 +133,25 @@ class StoredFormatTest {
   }
 
   @Test
+  void membershipKeepsItsLevelAndAMergeNeverLowersIt() {
+    Membership previous = Membership.createInitial(0, SiteSet.ofFirst(Limits.MAX_SITE_COUNT));
+    Membership current = previous.raiseFormatLevel(FormatLevel.CURRENT);
+    ByteSink output = new ByteSink(16);
+    current.write(output);
+
+    assertThat(Membership.read(ByteBuffer.wrap(output.finish()).order(ByteOrder.LITTLE_ENDIAN)))
+        .usingRecursiveComparison()
+        .isEqualTo(current);
+    assertThat(previous.isBehind(current, 0)).isTrue();
+    assertThat(current.isBehind(previous, 0)).isFalse();
+    assertThat(previous.merge(current, 0).formatLevel()).isEqualTo(FormatLevel.CURRENT);
+    assertThat(current.merge(previous, 0).formatLevel()).isEqualTo(FormatLevel.CURRENT);
+  }
+
+  @Test
   void refusesALaterVersion() {
-    assertThatThrownBy(() -> LogEntry.parse(new byte[] {6}))
-        .hasMessageContaining("format version 6");
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {7}))
+        .hasMessageContaining("format version 7");
   }
 
   private static Membership createMembership() {
@@ -157,7 +177,8 @@ class StoredFormatTest {
         new InsertTable(List.of(InsertRecord.createDefault(5, 1, createVector()))),
         List.of(new LostRange(0, 7, 1L << 48, 1000, LostRange.Kind.REBUILD)),
         2000,
-        PurgeState.NONE);
+        PurgeState.NONE,
+        FormatLevel.PREVIOUS);
   }
 
   private static SequenceVector createVector() {

@@ -14,6 +14,7 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,6 +169,7 @@ class SiteContactsTest {
         unused,
         unused,
         0,
-        0);
+        0,
+        FormatLevel.CURRENT);
   }
 }

@@ -18,6 +18,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.format.TakeoverState;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -263,7 +264,8 @@ class MessageCodecTest {
                     KeyPrefix.of("é:"), drawSite(), drawLong(), drawSite(), drawVector()))),
         drawLostRanges(),
         drawLong(),
-        random.nextBoolean() ? PurgeState.NONE : drawPurgeState());
+        random.nextBoolean() ? PurgeState.NONE : drawPurgeState(),
+        FormatLevel.PREVIOUS);
   }
 
   private PurgeState drawPurgeState() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
 import java.time.Duration;
@@ -43,7 +44,8 @@ class RecentWritesTest {
     writes.add(BOB, new RecentWrite(8, 1, 4, 0, 100));
     nowNanos += Duration.ofMillis(400).toNanos();
     StoredWrites.Encoder encoder =
-        new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION, 2, 3});
+        new StoredWrites.Encoder(
+            new byte[] {(byte) Progress.getCheckpointFormatVersion(FormatLevel.CURRENT), 2, 3});
     writes.store(encoder);
 
     RecentWrites restored = new RecentWrites(() -> 0);
@@ -70,7 +72,8 @@ class RecentWritesTest {
     RecentWrite aliceWrite = new RecentWrite(7, 3, 4, 2, 1000);
     RecentWrite bobWrite = new RecentWrite(8, 1, 4, 0, 100);
     StoredWrites.Encoder encoder =
-        new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION});
+        new StoredWrites.Encoder(
+            new byte[] {(byte) Progress.getCheckpointFormatVersion(FormatLevel.CURRENT)});
     encoder.add(ALICE.computeHash(seed), aliceWrite);
     encoder.add(BOB.computeHash(seed), bobWrite);
 

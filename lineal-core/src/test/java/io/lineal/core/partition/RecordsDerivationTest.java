@@ -17,6 +17,7 @@ import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.lang.reflect.InvocationHandler;
@@ -188,7 +189,8 @@ class RecordsDerivationTest {
         /* feedRetention= */ duration,
         /* tombstoneRetention= */ duration,
         /* versionBase= */ 0,
-        /* queueId= */ 1);
+        /* queueId= */ 1,
+        FormatLevel.CURRENT);
   }
 
   private static <T> T createStub(Class<T> type, InvocationHandler handler) {

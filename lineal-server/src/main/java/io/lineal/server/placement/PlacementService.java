@@ -74,6 +74,11 @@ public final class PlacementService {
             PATH, PlacementFormat.createClusterFormat(config), Placement.createInitial(config));
   }
 
+  /** Returns true if any storage node has joined the site's queue. */
+  public boolean hasStoredPlacement() throws IOException {
+    return stored.isStored();
+  }
+
   public NodeCommands createCommands(@Nullable NodeTls tls) {
     return new NodeCommands(
         config, self.site(), stored, queue, monitor::getView, this::collectReports, tls);

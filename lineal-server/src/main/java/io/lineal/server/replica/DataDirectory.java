@@ -1,10 +1,13 @@
 package io.lineal.server.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.SiteNames;
 import io.lineal.server.diagnosis.MonitoringEvents;
 import java.io.IOException;
@@ -30,12 +33,15 @@ import org.jspecify.annotations.Nullable;
  * never served as that of another cluster, site or node, or against another queue (F8).
  */
 public final class DataDirectory implements AutoCloseable {
-  public static final int FORMAT_VERSION = 2;
 
   /** Version 1 has the same layout, but builds that cannot read today's files would open it. */
   private static final String UPGRADABLE_FORMAT = "1";
 
+  private static final String MARKED_FORMAT =
+      Integer.toString(getFormatVersion(FormatLevel.CURRENT));
+
   private static final String FORMAT = "format";
+  private static final String LEVEL = "format_level";
   private static final String SITE = "site";
 
   /** The names by site ID when the directory was created. */
@@ -47,6 +53,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lockFile;
   private final MonitoringEvents monitoringEvents;
   private final Properties identity = new Properties();
+  private final NodeFormatLevel formatLevel = new NodeFormatLevel(this);
 
   private DataDirectory(Path root, FileChannel lockFile) {
     this.root = root;
@@ -70,11 +77,36 @@ public final class DataDirectory implements AutoCloseable {
       directory.verifyIdentity(describeNode(config, node));
       directory.verifySiteIds(config);
       DurableFiles.createDirectories(directory.getMarkerDirectory());
+      if (directory.identity.containsKey(LEVEL)) {
+        directory.formatLevel.raiseTo(FormatLevel.CURRENT);
+      }
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();
       throw e;
     }
+  }
+
+  public static int getFormatVersion(FormatLevel level) {
+    return level.select(2, 3);
+  }
+
+  public NodeFormatLevel getFormatLevel() {
+    return formatLevel;
+  }
+
+  /** U3: returns true if the previous release refuses this directory. */
+  public synchronized boolean isMarked() {
+    return MARKED_FORMAT.equals(identity.getProperty(FORMAT));
+  }
+
+  /** U3: makes the previous release refuse this directory. It does not raise the level. */
+  public void mark() throws IOException {
+    updateIdentity(Map.of(FORMAT, MARKED_FORMAT));
+  }
+
+  void saveCurrentLevel() throws IOException {
+    updateIdentity(Map.of(FORMAT, MARKED_FORMAT, LEVEL, "current"));
   }
 
   public MonitoringEvents getMonitoringEvents() {
@@ -96,10 +128,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public void saveQueueId(UUID queueId) throws IOException {
-    if (!queueId.equals(getQueueId())) {
-      identity.setProperty(QUEUE_ID, queueId.toString());
-      saveIdentity();
-    }
+    updateIdentity(Map.of(QUEUE_ID, queueId.toString()));
   }
 
   List<Integer> listPartitions() throws IOException {
@@ -129,7 +158,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private static Map<String, String> describeNode(ClusterConfig config, StorageNodeConfig node) {
     Map<String, String> values = new LinkedHashMap<>();
-    values.put(FORMAT, Integer.toString(FORMAT_VERSION));
+    values.put(FORMAT, Integer.toString(getFormatVersion(FormatLevel.PREVIOUS)));
     values.put("cluster", config.name());
     values.put(SITES, String.join(",", config.getSiteNames()));
     values.put("partitions", Integer.toString(config.partitionCount()));
@@ -157,22 +186,24 @@ public final class DataDirectory implements AutoCloseable {
             "data directory %s has records but no %s; restore that file, or empty the directory"
                 .formatted(root, getIdentityFile().getFileName()));
       }
-      expected.forEach(identity::setProperty);
-      saveIdentity();
+      updateIdentity(expected);
       return;
     }
     loadIdentity();
-    boolean isUpgrade = identity.replace(FORMAT, UPGRADABLE_FORMAT, expected.get(FORMAT));
+    boolean isUpgrade = UPGRADABLE_FORMAT.equals(identity.getProperty(FORMAT));
     for (Map.Entry<String, String> entry : expected.entrySet()) {
       String actual = identity.getProperty(entry.getKey());
-      if (!entry.getValue().equals(actual) && !entry.getKey().equals(SITES)) {
+      boolean mayDiffer =
+          entry.getKey().equals(SITES)
+              || (entry.getKey().equals(FORMAT) && (isUpgrade || isMarked()));
+      if (!entry.getValue().equals(actual) && !mayDiffer) {
         throw new IOException(
             "data directory %s was created with %s = %s, but this node has %s = %s"
                 .formatted(root, entry.getKey(), actual, entry.getKey(), entry.getValue()));
       }
     }
     if (isUpgrade) {
-      saveIdentity();
+      updateIdentity(Map.of(FORMAT, requireNonNull(expected.get(FORMAT))));
     }
   }
 
@@ -209,10 +240,17 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void saveIdentity() throws IOException {
-    StringWriter text = new StringWriter();
-    identity.store(text, "Written by Lineal. Do not edit.");
-    DurableFiles.writeString(getIdentityFile(), text.toString());
+  /** Changes {@code identity} only once the file has {@code changes}. */
+  private synchronized void updateIdentity(Map<String, String> changes) throws IOException {
+    Properties updated = new Properties();
+    updated.putAll(identity);
+    updated.putAll(changes);
+    if (!updated.equals(identity)) {
+      StringWriter text = new StringWriter();
+      updated.store(text, "Written by Lineal. Do not edit.");
+      DurableFiles.writeString(getIdentityFile(), text.toString());
+      identity.putAll(changes);
+    }
   }
 
   private Path getIdentityFile() {

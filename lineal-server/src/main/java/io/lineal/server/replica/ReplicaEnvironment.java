@@ -53,6 +53,7 @@ public record ReplicaEnvironment(
     RequestDiagnostics diagnostics,
     MonitoringEvents events,
     NodeExpiryClock expiryClock,
+    NodeFormatLevel formatLevel,
     long memoryBytes) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -101,7 +102,8 @@ public record ReplicaEnvironment(
         // G9: a purge refuses older feed positions.
         Collections.max(List.of(settings.tombstoneRetention(), settings.feedRetention())),
         Generations.getVersionBase(settings.generation()),
-        queue.getQueueId().getLeastSignificantBits() | 1);
+        queue.getQueueId().getLeastSignificantBits() | 1,
+        formatLevel.getInitialLevel());
   }
 
   /**

@@ -9,6 +9,7 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.HotKeySampler;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
@@ -23,6 +24,7 @@ import io.lineal.server.placement.ReplicaState;
 import io.lineal.status.ReplicaReport;
 import io.lineal.store.PartitionStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +71,7 @@ public final class ReplicaRunner {
   private final HotKeySampler hotKeySampler;
   private final Replica replica;
   private long reportedFailoverCount;
+  private FormatLevel formatLevel = FormatLevel.PREVIOUS;
 
   /** Opens the store, which blocks, so the caller is not a shard. */
   ReplicaRunner(ReplicaEnvironment environment, int partition) throws IOException {
@@ -108,9 +111,11 @@ public final class ReplicaRunner {
    * one.
    */
   CompletableFuture<@Nullable Throwable> start() {
+    scheduler.execute(() -> replica.setFormatLevelListener(this::handleFormatLevel));
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
     scheduler.execute(this::keepLinksOpen);
     scheduler.execute(this::recordPosition);
+    scheduler.execute(this::adoptNodeFormatLevel);
     scheduler.execute(this::publishExpiryTime);
     scheduler.execute(() -> watchCheckpoint(/* wasUsable= */ false));
     scheduler.execute(() -> watchDurability(Long.MAX_VALUE));
@@ -268,6 +273,26 @@ public final class ReplicaRunner {
   private void publishExpiryTime() {
     environment.expiryClock().publishTime(replica.readClocks().confirmedMillis());
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishExpiryTime);
+  }
+
+  /** U3: stops the replica if the directory cannot record the level. */
+  private void handleFormatLevel(FormatLevel level) {
+    try {
+      environment.formatLevel().raiseTo(level);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot record the format level in the data directory", e);
+    }
+    formatLevel = level;
+  }
+
+  /** U3: the level is the whole cluster's, so it spreads from one partition to the others. */
+  private void adoptNodeFormatLevel() {
+    if (formatLevel.isBelow(environment.formatLevel().get())) {
+      replica.handleCommand(new SiteCommand.RaiseFormatLevel());
+    }
+    if (formatLevel.isBelow(FormatLevel.CURRENT)) {
+      scheduler.schedule(POSITION_RECORD_PERIOD.toNanos(), this::adoptNodeFormatLevel);
+    }
   }
 
   private void recordPosition() {
