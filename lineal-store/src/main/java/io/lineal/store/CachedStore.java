@@ -17,6 +17,7 @@ import io.lineal.store.log.IndexEntry;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
 import io.lineal.store.memory.PagePool;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,14 +113,24 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
-  public long find(Key key) {
+  public long findCached(byte[] key, int keyLength, long keyHash) {
     checkOpen();
+    long cell = cache.find(key, keyLength, keyHash);
+    if (cell == RecordCache.NONE) {
+      return NOT_CACHED;
+    }
     lookupCount++;
-    long cell = cache.find(key);
-    if (cell != RecordCache.NONE) {
-      cache.countReference(cell);
+    cache.countReference(cell);
+    return cell;
+  }
+
+  @Override
+  public long find(Key key) {
+    long cell = findCached(key.getBytes(), key.getBytes().length, key.getHash());
+    if (cell != NOT_CACHED) {
       return cell;
     }
+    lookupCount++;
     if (isFullyCached() || log.getIndex().find(key) == null) {
       return ABSENT;
     }
@@ -131,6 +142,17 @@ final class CachedStore implements PartitionStore {
   public void prefetch(List<Key> keys) {
     checkOpen();
     cache.prefetch(keys);
+  }
+
+  @Override
+  public void prefetch(long[] keyHashes, int count) {
+    checkOpen();
+    cache.prefetch(keyHashes, count);
+  }
+
+  @Override
+  public void copyValue(long handle, ByteBuffer target) {
+    cache.copyValue(handle, target);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,6 +108,32 @@ public abstract class RecordStoreContract {
 
       store = openBlockingStore();
       assertThat(store.get(KEY)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  protected void cachedValueIsFoundByKeyBytesAndCopiedToBuffer() throws IOException {
+    BlockingStore store = openBlockingStore();
+    for (int keyLength = 1; keyLength <= 20; keyLength++) {
+      Key key = Key.of("k".repeat(keyLength));
+      byte[] paddedKey = Arrays.copyOf(key.getBytes(), keyLength + keyLength % 3);
+      byte[] record = createRecord(key, 1, keyLength == 20 ? 300_000 : 100);
+      ByteBuffer target = ByteBuffer.allocateDirect(record.length + 1).put((byte) 7);
+      store.put(key, record);
+      store.runWhenWritable(
+          key,
+          () -> {
+            int length = key.getBytes().length;
+            store.store().prefetch(new long[] {key.getHash()}, 1);
+            store
+                .store()
+                .copyValue(store.store().findCached(paddedKey, length, key.getHash()), target);
+            paddedKey[length - 1]++;
+            assertThat(store.store().findCached(paddedKey, length, key.getHash()))
+                .isEqualTo(RecordStore.NOT_CACHED);
+          });
+
+      assertThat(target.flip().position(1)).isEqualTo(ByteBuffer.wrap(record));
     }
   }
 

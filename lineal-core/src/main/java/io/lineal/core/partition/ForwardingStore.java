@@ -6,6 +6,7 @@ import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -50,6 +51,21 @@ public abstract class ForwardingStore implements RecordStore {
   @Override
   public final void prefetch(List<Key> keys) {
     base.prefetch(keys);
+  }
+
+  @Override
+  public final void prefetch(long[] keyHashes, int count) {
+    base.prefetch(keyHashes, count);
+  }
+
+  @Override
+  public final long findCached(byte[] key, int keyLength, long keyHash) {
+    return base.findCached(key, keyLength, keyHash);
+  }
+
+  @Override
+  public final void copyValue(long handle, ByteBuffer target) {
+    base.copyValue(handle, target);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.lineal.core.spi;
 
 import io.lineal.protocol.Key;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,28 @@ import org.jspecify.annotations.Nullable;
 public interface RecordStore extends RecordReader {
   /** Hints that these keys are about to be used, so that their CPU cache misses can overlap. */
   default void prefetch(List<Key> keys) {}
+
+  /** Like the other {@code prefetch}, for the first {@code count} of {@link Key#getHash} values. */
+  default void prefetch(long[] keyHashes, int count) {}
+
+  /**
+   * Returns the handle of a cached value, or else {@link #NOT_CACHED}, without allocating. No
+   * filter of the core applies, so the value may be a placeholder, or one that {@link #find} hides.
+   *
+   * @param key starts with the key's {@code keyLength} bytes
+   * @param keyHash the key's {@link Key#getHash}
+   */
+  default long findCached(byte[] key, int keyLength, long keyHash) {
+    long handle = find(Key.copyOf(key, 0, keyLength));
+    return handle < 0 ? NOT_CACHED : handle;
+  }
+
+  /** Puts the whole value at the position of {@code target}, and advances that. */
+  default void copyValue(long handle, ByteBuffer target) {
+    byte[] value = new byte[getLength(handle)];
+    read(handle, 0, value, 0, value.length);
+    target.put(value);
+  }
 
   int getLength(long handle);
 

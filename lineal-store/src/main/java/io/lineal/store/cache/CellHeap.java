@@ -5,10 +5,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import io.lineal.protocol.Limits;
+import io.lineal.protocol.Bytes;
 import io.lineal.store.memory.PagePool;
 import io.lineal.store.memory.PagedBuffer;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -49,7 +51,6 @@ final class CellHeap {
 
   private final PagedBuffer[] buffers = new PagedBuffer[SizeClasses.COUNT];
   private final int[] cellCounts = new int[SizeClasses.COUNT];
-  private final byte[] keyScratch = new byte[Limits.MAX_KEY_BYTES];
   private final MoveListener moveListener;
   private long usedBytes;
 
@@ -165,12 +166,22 @@ final class CellHeap {
     ALL.set(JAVA_BOOLEAN, getHeaderAddress(cell) + DIRTY, dirty);
   }
 
-  boolean hasKey(long cell, byte[] key) {
-    if (getKeyLength(cell) != key.length) {
+  /** Compares words: a library call is slow for so few bytes. An aligned word spans no pages. */
+  boolean hasKey(long cell, byte[] key, int keyLength) {
+    PagedBuffer buffer = getBuffer(cell);
+    long start = getOffset(cell);
+    if (ALL.get(JAVA_CHAR_UNALIGNED, buffer.getAddress(start) + KEY_LENGTH) != keyLength) {
       return false;
     }
-    getBuffer(cell).read(getOffset(cell) + HEADER_BYTES, keyScratch, 0, key.length);
-    return Arrays.equals(keyScratch, 0, key.length, key, 0, key.length);
+    for (int index = 0; index < keyLength; index += Long.BYTES) {
+      int count = Math.min(keyLength - index, Long.BYTES);
+      long word = ALL.get(JAVA_LONG_UNALIGNED, buffer.getAddress(start + HEADER_BYTES + index));
+      if ((word ^ Bytes.getPartialLong(key, index, count)) << (Long.SIZE - Byte.SIZE * count)
+          != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   byte[] copyKey(long cell) {
@@ -181,6 +192,11 @@ final class CellHeap {
 
   void readValue(long cell, int offset, byte[] target, int targetOffset, int length) {
     getBuffer(cell).read(getValueOffset(cell, offset, length), target, targetOffset, length);
+  }
+
+  void copyValue(long cell, ByteBuffer target) {
+    int length = getValueLength(cell);
+    getBuffer(cell).read(getValueOffset(cell, 0, length), target, length);
   }
 
   void writeValue(long cell, int offset, byte[] source, int sourceOffset, int length) {

@@ -2,11 +2,9 @@ package io.lineal.store.cache;
 
 import static io.lineal.store.cache.CellHeap.CELL_BITS;
 
-import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
 import io.lineal.store.memory.PagedBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Maps keys to cells by extendible hashing (Fagin et al., 1979): a directory of small
@@ -23,6 +21,8 @@ final class HashIndex {
   /** Half of what the 2^16 tables can hold, so that no table runs out of hash bits. */
   static final int MAX_ENTRY_COUNT = 100_000_000;
 
+  static final int MAX_PREFETCH_KEY_COUNT = 256;
+
   private static final int HASH_BITS = Long.SIZE - CELL_BITS;
   private static final long CELL_MASK = (1L << CELL_BITS) - 1;
   private static final int BUCKET_BITS = 12;
@@ -30,7 +30,6 @@ final class HashIndex {
   private static final int BUCKET_MASK = BUCKET_COUNT - 1;
   private static final int MAX_TABLE_SIZE = BUCKET_COUNT * 3 / 4;
   private static final int MAX_MERGED_SIZE = MAX_TABLE_SIZE / 2;
-  private static final int MAX_PREFETCH_KEY_COUNT = 256;
 
   private final PagedBuffer buckets;
   private final long[] splitScratch = new long[BUCKET_COUNT];
@@ -45,38 +44,38 @@ final class HashIndex {
     addTable();
   }
 
-  /** Returns the hash by which {@code key} is indexed. It is never 0. */
-  static int computeHash(Key key) {
-    return Math.max(1, (int) (key.getHash() >>> (Long.SIZE - HASH_BITS)));
+  /** Returns the hash by which a key with {@code keyHash} is indexed. It is never 0. */
+  static int computeHash(long keyHash) {
+    return Math.max(1, (int) (keyHash >>> (Long.SIZE - HASH_BITS)));
   }
 
-  /** Returns the cell of {@code key}, or {@link #NONE}. */
-  long find(Key key, CellHeap heap) {
-    int hash = computeHash(key);
+  /** Returns the cell of the start of {@code key}, or {@link #NONE}. */
+  long find(byte[] key, int keyLength, long keyHash, CellHeap heap) {
+    int hash = computeHash(keyHash);
     int table = getTable(hash);
     for (int probe = hash; ; probe++) {
       long entry = getBucket(table, probe);
       if (entry == 0) {
         return NONE;
       }
-      if (getHash(entry) == hash && heap.hasKey(entry & CELL_MASK, key.getBytes())) {
+      if (getHash(entry) == hash && heap.hasKey(entry & CELL_MASK, key, keyLength)) {
         return entry & CELL_MASK;
       }
     }
   }
 
   /**
-   * Loads the buckets of {@code keys}, then the starts of their cells. Java has no prefetch
+   * Loads the buckets of the keys, then the starts of their cells. Java has no prefetch
    * instruction, but the CPU overlaps the independent loads of a short loop.
    */
-  void prefetch(List<Key> keys, CellHeap heap) {
-    int count = Math.min(keys.size(), prefetchedEntries.length);
+  void prefetch(long[] keyHashes, int keyCount, CellHeap heap) {
+    int count = Math.min(keyCount, prefetchedEntries.length);
     for (int index = 0; index < count; index++) {
-      int hash = computeHash(keys.get(index));
+      int hash = computeHash(keyHashes[index]);
       prefetchedEntries[index] = getBucket(getTable(hash), hash);
     }
     for (int index = 0; index < count; index++) {
-      int hash = computeHash(keys.get(index));
+      int hash = computeHash(keyHashes[index]);
       long entry = prefetchedEntries[index];
       for (int probe = hash + 1; entry != 0 && getHash(entry) != hash; probe++) {
         entry = getBucket(getTable(hash), probe);

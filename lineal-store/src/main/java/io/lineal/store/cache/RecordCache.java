@@ -2,6 +2,7 @@ package io.lineal.store.cache;
 
 import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -21,6 +22,7 @@ public final class RecordCache {
   private final DirtySet dirtySet = new DirtySet();
   private final EntryTable.IdListener idListener = this::changeId;
   private final IntConsumer onIdChange;
+  private final long[] prefetchHashes = new long[HashIndex.MAX_PREFETCH_KEY_COUNT];
   private long dirtyBytes;
 
   public RecordCache(PagePool pool) {
@@ -38,7 +40,12 @@ public final class RecordCache {
 
   /** Returns the cell of {@code key}, or {@link #NONE}. It does not count as a reference. */
   public long find(Key key) {
-    return index.find(key, heap);
+    return find(key.getBytes(), key.getBytes().length, key.getHash());
+  }
+
+  /** Like the other {@code find}, for the start of {@code key} and its {@link Key#getHash}. */
+  public long find(byte[] key, int keyLength, long keyHash) {
+    return index.find(key, keyLength, keyHash, heap);
   }
 
   public void countReference(long cell) {
@@ -46,7 +53,20 @@ public final class RecordCache {
   }
 
   public void prefetch(List<Key> keys) {
-    index.prefetch(keys, heap);
+    int count = Math.min(keys.size(), prefetchHashes.length);
+    for (int keyIndex = 0; keyIndex < count; keyIndex++) {
+      prefetchHashes[keyIndex] = keys.get(keyIndex).getHash();
+    }
+    prefetch(prefetchHashes, count);
+  }
+
+  public void prefetch(long[] keyHashes, int count) {
+    index.prefetch(keyHashes, count, heap);
+  }
+
+  /** Puts the record at the position of {@code target}, and advances that. */
+  public void copyValue(long cell, ByteBuffer target) {
+    heap.copyValue(cell, target);
   }
 
   public Key getKey(long cell) {
@@ -184,7 +204,7 @@ public final class RecordCache {
   }
 
   private long addEntry(Key key, int valueLength) {
-    int hash = HashIndex.computeHash(key);
+    int hash = HashIndex.computeHash(key.getHash());
     int id = entries.allocateId();
     long cell = heap.allocate(hash, id, key.getBytes(), valueLength);
     entries.setCell(id, cell);

@@ -69,7 +69,13 @@ public final class NativeMemory {
         (int) address & (VIEW_BYTES - 1), target, offset, length);
   }
 
-  /** Like {@link #read}. */
+  /** Like the other {@code read}. It leaves the position of {@code target} as it is. */
+  static void read(long address, ByteBuffer target, int offset, int length) {
+    target.put(
+        offset, VIEWS[(int) (address >>> VIEW_SHIFT)], (int) address & (VIEW_BYTES - 1), length);
+  }
+
+  /** Like {@code read}. */
   static void write(long address, byte[] source, int offset, int length) {
     VIEWS[(int) (address >>> VIEW_SHIFT)].put(
         (int) address & (VIEW_BYTES - 1), source, offset, length);

@@ -6,6 +6,7 @@ import static io.lineal.store.memory.PagePool.PAGE_SHIFT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** An off-heap byte array made of pool pages, which grows and shrinks without copying. */
@@ -62,6 +63,16 @@ public final class PagedBuffer {
       NativeMemory.read(getAddress(offset + done), target, targetOffset + done, count);
       done += count;
     }
+  }
+
+  /** Copies to the position of {@code target}, and advances that. */
+  public void read(long offset, ByteBuffer target, int length) {
+    for (int done = 0; done < length; ) {
+      int count = getContiguousBytes(offset + done, length - done);
+      NativeMemory.read(getAddress(offset + done), target, target.position() + done, count);
+      done += count;
+    }
+    target.position(target.position() + length);
   }
 
   public void write(long offset, byte[] source, int sourceOffset, int length) {
