@@ -541,7 +541,9 @@ class ExpiryScenarioTest extends ScriptedScenario {
   }
 
   private LogEntry appendEntry() {
-    readAt(cluster.selectLeader(0), ReadLevel.LATEST);
+    long position = cluster.getLog(0).getLastPosition();
+    cluster.prefixOperator.sendOrder(/* site= */ 0, "prefix" + position, /* homeSite= */ 0);
+    waitUntil(() -> cluster.getLog(0).getLastPosition() > position);
     return LogEntry.parse(cluster.getLog(0).getRetainedEntries().getLast());
   }
 

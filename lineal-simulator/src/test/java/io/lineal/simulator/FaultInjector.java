@@ -399,9 +399,7 @@ final class FaultInjector {
         Fault.PLACEMENT_CHANGE, () -> node.setLocalPlacement(cluster.getNodeIds(node.site)));
   }
 
-  /**
-   * F3: {@code node} is replaced at once, and its successor hands over before the lease expires.
-   */
+  /** R2: {@code node} is replaced at once, and its successor hands over soon afterwards. */
   private void takeOverRepeatedly(Node node) {
     cutBothWays(Fault.NODE_CUT, (from, _) -> from == node);
     sendDisconnectHints(node);

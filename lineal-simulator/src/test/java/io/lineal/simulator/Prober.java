@@ -28,7 +28,7 @@ final class Prober {
             });
   }
 
-  /** F3, R4: after {@code node} has answered for {@code key}, asks its site's other leaders. */
+  /** R2, R4: after {@code node} has answered for {@code key}, asks its site's other leaders. */
   void readAtOtherLeaders(Node node, Key key) {
     for (Node peer : cluster.getNodes(node.site)) {
       if (peer != node && peer.isLeader()) {

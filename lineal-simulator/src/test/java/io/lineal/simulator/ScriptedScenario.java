@@ -42,23 +42,27 @@ abstract class ScriptedScenario {
 
   ScriptedScenario(
       boolean importsByValue, long retentionBytes, long maxLogBytes, FaultRates rates) {
-    this(
-        new Configuration(
-            List.of(2, 2, 2),
-            importsByValue,
-            /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
-            /* historyBytes= */ 4000,
-            /* memoryBytes= */ 1L << 30,
-            retentionBytes,
-            maxLogBytes,
-            rates));
+    this(createConfiguration(importsByValue, retentionBytes, maxLogBytes, rates));
   }
 
   ScriptedScenario(Configuration configuration) {
     cluster = new Cluster(environment, configuration);
     client = new Client(cluster);
     liveness = new LivenessChecker(cluster, client);
+  }
+
+  static Configuration createConfiguration(
+      boolean importsByValue, long retentionBytes, long maxLogBytes, FaultRates rates) {
+    return new Configuration(
+        List.of(2, 2, 2),
+        importsByValue,
+        /* suspicionTimeout= */ Duration.ofMillis(250),
+        /* leaseDuration= */ Duration.ofMillis(150),
+        /* historyBytes= */ 4000,
+        /* memoryBytes= */ 1L << 30,
+        retentionBytes,
+        maxLogBytes,
+        rates);
   }
 
   Client.Call update(int site, Key key, String fieldName) {

@@ -46,6 +46,9 @@ final class SimulatedLog {
   private QueueSpace space = QueueSpace.AVAILABLE;
   private long capacityBytes = Long.MAX_VALUE;
   private long unreadablePosition;
+  private @Nullable List<Runnable> heldFenceReplies;
+  private boolean disksStalled;
+  private long fenceCheckCount;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
@@ -144,6 +147,26 @@ final class SimulatedLog {
     Silence silence = new Silence(affected, environment.loop.getNanos());
     silences.add(silence);
     return () -> silences.remove(silence);
+  }
+
+  /** Answers fence checks, but delays the replies until the returned action runs. */
+  Runnable holdFenceReplies() {
+    List<Runnable> replies = new ArrayList<>();
+    heldFenceReplies = replies;
+    return () -> {
+      heldFenceReplies = null;
+      replies.forEach(Runnable::run);
+    };
+  }
+
+  /** Commits no entry until the returned action runs. Fence checks need no disk. */
+  Runnable stallDisks() {
+    disksStalled = true;
+    return () -> disksStalled = false;
+  }
+
+  long getFenceCheckCount() {
+    return fenceCheckCount;
   }
 
   /** Returns a log on a copy of this one's disks, which no checker observes. */
@@ -262,10 +285,12 @@ final class SimulatedLog {
     private final long writerEpoch;
     private final long recoveredPosition;
     private final Queue<byte[]> uncommitted = new ArrayDeque<>();
+    private final Queue<Runnable> fenceCallbacks = new ArrayDeque<>();
     private PartitionLog.@Nullable Listener listener;
     private long appendedPosition;
     private long reportedPosition;
     private long lastCommitNanos;
+    private long lastCheckNanos;
     private long lastEventNanos;
     private boolean failed;
     private boolean closed;
@@ -344,8 +369,53 @@ final class SimulatedLog {
       }
     }
 
+    /** The request and its reply have a connection of their own, so they can overtake a commit. */
+    @Override
+    public void checkFence(Runnable onNotFenced) {
+      Violation.require(
+          reportedPosition > recoveredPosition && !closed,
+          CONTRACT,
+          "checkFence without a committed entry of an open writer");
+      fenceCheckCount++;
+      fenceCallbacks.add(onNotFenced);
+      long nanos = environment.loop.getNanos();
+      lastCheckNanos = Math.max(lastCheckNanos, nanos + drawLatency());
+      environment.loop.schedule(lastCheckNanos - nanos, this::answerFenceCheck);
+    }
+
+    /** Each answer confirms the oldest unanswered call, which is no later than its own. */
+    private void answerFenceCheck() {
+      if (!canComplete(this::answerFenceCheck)) {
+        return;
+      }
+      if (heldFenceReplies == null) {
+        sendFenceReply();
+      } else {
+        heldFenceReplies.add(this::sendFenceReply);
+      }
+    }
+
+    private void sendFenceReply() {
+      // The queue can delay a reply beyond a failover more often than it delays a commit.
+      long delayNanos =
+          environment.drawFault(rates.logDelay() / 4)
+              ? environment.drawDuration(200 * MILLISECOND, OPERATION_TIMEOUT)
+              : drawLatency();
+      process.deliver(
+          delayNanos,
+          () -> {
+            if (!closed) {
+              environment.count(
+                  Coverage.FENCE_CHECK_REPORTED_AFTER_FENCE, currentWriter == this ? 0 : 1);
+              fenceCallbacks.remove().run();
+            }
+          });
+    }
+
     private void completeAppend() {
-      if (canComplete(this::completeAppend)) {
+      if (disksStalled) {
+        environment.loop.schedule(RETRANSMISSION_DELAY, this::completeAppend);
+      } else if (canComplete(this::completeAppend)) {
         commitEntry(uncommitted.remove());
         reportCommit(entries.size());
       }

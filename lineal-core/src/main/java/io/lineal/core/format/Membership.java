@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId F9: a random number that names the cluster for its lifetime, or 0 until known
  * @param members indexed by site ID. Sites beyond its end are unknown
- * @param leaseNanos F3: no leader of this log holds a longer lease. It is never merged
+ * @param leaseNanos how long a new leader of release 0.2.1 waits. This release only carries it
  * @param formatLevel U1: what the replicas may store and send
  */
 public record Membership(

@@ -5,9 +5,6 @@ package io.lineal.core.log;
  * the last. Only {@code Leader} changes the phase; its parts read it through their {@link Lease}.
  */
 public enum LeaderPhase {
-  /** F3: a predecessor's lease may be running. The leader forwards writes, but orders nothing. */
-  AWAITING_LEASE,
-
   ACTIVE,
 
   /**
@@ -26,7 +23,7 @@ public enum LeaderPhase {
   }
 
   public boolean forwardsWrites() {
-    return this == AWAITING_LEASE || this == ACTIVE;
+    return this == ACTIVE;
   }
 
   public boolean hasSuccessor() {

@@ -9,4 +9,7 @@ public interface MembershipView {
 
   /** Returns the membership of the next entry. A change that is added now commits under it. */
   Membership getPending();
+
+  /** Returns true if a change of the membership has been added to the log, and not applied yet. */
+  boolean isChangePending();
 }

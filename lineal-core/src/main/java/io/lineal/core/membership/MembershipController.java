@@ -19,6 +19,7 @@ public final class MembershipController implements MembershipView {
   private final ReplicaRuntime runtime;
   private final Appender appender;
   private Runnable changeListener = () -> {};
+  private int pendingChangeCount;
 
   public MembershipController(ReplicaView replica, Appender appender) {
     this.replica = replica;
@@ -36,11 +37,9 @@ public final class MembershipController implements MembershipView {
     return appender.getMembership();
   }
 
-  /**
-   * Logs {@code leaseNanos}, which tells a later leader how long to wait for this one's lease (F3).
-   */
-  public void setLeaseNanos(long leaseNanos) {
-    update(pending -> pending.withLeaseNanos(leaseNanos));
+  @Override
+  public boolean isChangePending() {
+    return pendingChangeCount > 0;
   }
 
   void setChangeListener(Runnable listener) {
@@ -72,6 +71,8 @@ public final class MembershipController implements MembershipView {
     Membership changed = change.apply(getPending());
     if (!changed.equals(getPending())) {
       appender.setMembership(changed);
+      pendingChangeCount++;
+      appender.addBarrier(() -> pendingChangeCount--);
       changeListener.run();
     }
   }

@@ -131,7 +131,7 @@ public sealed interface Message {
   /**
    * The leader of {@code epoch} has stopped and asks the receiver to lead.
    *
-   * @param leaseReleased F3: true if the successor need not wait for a lease to expire
+   * @param leaseReleased always true here. Without it, a successor of release 0.2.1 waits 150 ms
    * @param cause H2: the impairment for which the sender gave up its epoch at once, if any
    * @param peakReadRate {@link io.lineal.core.health.ReplicaHealth#computePeakReadRate}
    */

@@ -26,6 +26,7 @@ final class PendingCalls {
 
   private final ReplicaView replica;
   private final CommitLog commitLog;
+  private final ReadConfirmer confirmer;
   private final Consumer<Call> router;
   private final CallSchedule schedule;
   private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
@@ -37,9 +38,11 @@ final class PendingCalls {
   private final CallTimer timer;
   private long nextForwardId;
 
-  PendingCalls(ReplicaView replica, CommitLog commitLog, Consumer<Call> router) {
+  PendingCalls(
+      ReplicaView replica, CommitLog commitLog, ReadConfirmer confirmer, Consumer<Call> router) {
     this.replica = replica;
     this.commitLog = commitLog;
+    this.confirmer = confirmer;
     this.router = router;
     this.schedule = new CallSchedule(replica.runtime());
     this.budget = new CallBudget(replica.runtime().settings().memoryLimits());
@@ -149,10 +152,19 @@ final class PendingCalls {
     commitLog.addReadBarrier(() -> resumeConfirmed(call));
   }
 
-  /** R2: routes a {@code MONOTONIC} read again once the epoch is confirmed. */
+  /** R2: routes {@code call} again once a fence check has confirmed the epoch. */
   void awaitConfirmation(Call call) {
     suspend(call, WaitCause.QUEUE_COMMIT);
-    commitLog.confirmLeadership(() -> resumeConfirmed(call));
+    confirmer.fenceChecker().addWaiter(() -> resumeConfirmed(call));
+  }
+
+  /** R4: routes {@code call} again once its committed record is known to be the latest. */
+  void awaitLatest(Call call) {
+    if (confirmer.needsBarrier(call.getKey())) {
+      awaitBarrier(call);
+    } else {
+      awaitConfirmation(call);
+    }
   }
 
   private void resumeConfirmed(Call call) {

@@ -2,7 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.LeaderPhase;
+import io.lineal.core.log.FenceChecker;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CallProbe;
@@ -63,6 +63,7 @@ public final class Router {
       ReplicaView replica,
       long epoch,
       CommitLog commitLog,
+      FenceChecker fenceChecker,
       Lease lease,
       Standbys standbys,
       Replication replication,
@@ -77,10 +78,11 @@ public final class Router {
     this.replication = replication;
     this.copySource = copySource;
     this.isConfirmed = isConfirmed;
-    this.calls = new PendingCalls(replica, commitLog, this::routeCall);
+    Overlay overlay = new Overlay();
+    ReadConfirmer confirmer = new ReadConfirmer(fenceChecker, overlay, replication.getMembership());
+    this.calls = new PendingCalls(replica, commitLog, confirmer, this::routeCall);
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
-    Overlay overlay = new Overlay();
     this.checker =
         new RecordChecker(replica, epoch, repairer, lease, standbys, replication, calls, overlay);
     this.sequencer =
@@ -341,9 +343,9 @@ public final class Router {
   }
 
   /**
-   * Serves an {@code ANY} read (R1), or a {@code MONOTONIC} one after a barrier (R2). No lease can
-   * replace that barrier, because a hypervisor can stop every clock of this process. An incomplete
-   * leader leaves a read of another site's record waiting for the missing imports (B5).
+   * Serves an {@code ANY} read (R1), or a {@code MONOTONIC} one after a fence check (R2). No lease
+   * can replace that check, because a hypervisor can stop every clock of this process. An
+   * incomplete leader leaves a read of another site's record waiting for the missing imports (B5).
    */
   private void serveLocally(Call call, ReadRequest read, long handle) {
     if (!hasReadableVersion(read, handle)) {
@@ -356,10 +358,10 @@ public final class Router {
     }
   }
 
-  /** R4: answers once a later entry has committed while the record still names this site. */
+  /** R4: answers once the epoch is confirmed while the record still names this site. */
   private void serveAsMaster(Call call, long handle, boolean hasVersion) {
     if (call.getProgress() == Confirmation.NONE) {
-      calls.awaitBarrier(call);
+      calls.awaitLatest(call);
     } else if (records.isExpired(handle)) {
       if (hasVersion && expirer.keepsRecordOnRead(handle)) {
         calls.replyWithHeader(
@@ -419,13 +421,6 @@ public final class Router {
 
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!lease.isActive()) {
-      // During the lease wait no write is acknowledged (F3), but its round trip to the master can
-      // already start.
-      if (lease.getPhase() == LeaderPhase.AWAITING_LEASE
-          && !isForwarded(call)
-          && !call.isCommitted()) {
-        routeToMaster(call, handle);
-      }
       return;
     }
     if (call.getProgress() instanceof LocalCommit commit) {

@@ -257,7 +257,7 @@ final class Sequencer {
 
   /**
    * Answers a write that takes no version, such as a failed condition. Like a {@code LATEST} read,
-   * it waits for a barrier and is then evaluated on the committed record (C6).
+   * it waits for a confirmation and is then evaluated on the committed record (C6).
    */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
     if (call.getProgress() == Confirmation.BY_BARRIER
@@ -272,7 +272,7 @@ final class Sequencer {
         return;
       }
     }
-    calls.awaitBarrier(call);
+    calls.awaitLatest(call);
   }
 
   /**

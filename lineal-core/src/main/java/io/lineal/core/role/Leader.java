@@ -3,6 +3,7 @@ package io.lineal.core.role;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.health.ColdStartMonitor;
 import io.lineal.core.log.Appender;
+import io.lineal.core.log.FenceChecker;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One epoch as the log's writer: from the end of the lease wait until it fails or hands over. */
+/** One epoch as the log's writer: from the end of its recovery until it fails or hands over. */
 public final class Leader implements Role, Appender.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
 
@@ -27,10 +28,10 @@ public final class Leader implements Role, Appender.Listener {
   private final Partition partition;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
-  private final long activationNanos;
+  private final long startNanos;
   private final Lease lease;
   private final Appender appender;
-  private final MembershipController membership;
+  private final FenceChecker fenceChecker;
   private final Standbys standbys;
   private final Replication replication;
   private final Router router;
@@ -39,7 +40,7 @@ public final class Leader implements Role, Appender.Listener {
   private final EvacuationPolicy evacuationPolicy;
   private final TailHeartbeat tailHeartbeat;
   private final FeedSource feedSource;
-  private LeaderPhase phase = LeaderPhase.AWAITING_LEASE;
+  private LeaderPhase phase = LeaderPhase.ACTIVE;
 
   /** The node to hand over to, if {@link LeaderPhase#hasSuccessor}. */
   private int successor;
@@ -47,16 +48,16 @@ public final class Leader implements Role, Appender.Listener {
   Leader(
       RoleContext context,
       PartitionLog.Writer writer,
-      long activationNanos,
       Message.@Nullable Handover acceptedHandover) {
     this.context = context;
     this.partition = context.partition();
     this.runtime = partition.runtime();
     this.writer = writer;
-    this.activationNanos = activationNanos;
+    this.startNanos = runtime.getNanos();
     this.lease = new Lease(runtime, () -> phase);
     this.appender = new Appender(partition, writer, lease, this);
-    this.membership = new MembershipController(partition, appender);
+    this.fenceChecker = new FenceChecker(partition, writer, appender);
+    MembershipController membership = new MembershipController(partition, appender);
     this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
     this.replication =
         new Replication(
@@ -66,6 +67,7 @@ public final class Leader implements Role, Appender.Listener {
             partition,
             writer.getEpoch(),
             appender,
+            fenceChecker,
             lease,
             standbys,
             replication,
@@ -118,28 +120,9 @@ public final class Leader implements Role, Appender.Listener {
         writer.getEpoch(),
         writer.getRecoveredPosition());
     writer.setListener(appender);
-    // Until endLeaseWait, log the longer of the two leases: if this leader fails, the next must
-    // still wait for the predecessor's (F3).
-    membership.setLeaseNanos(
-        Math.max(lease.getDurationNanos(), membership.getPending().leaseNanos()));
     replication.initializeSites(context.statusInbox(), siteLifecycle::acceptStatus);
     partition.applier().setChangeListener(router::handleRecordChange);
-    runtime
-        .scheduler()
-        .schedule(Math.max(activationNanos - runtime.getNanos(), 0), this::endLeaseWait);
     tick();
-  }
-
-  private void endLeaseWait() {
-    if (phase == LeaderPhase.CLOSED) {
-      return;
-    }
-    membership.setLeaseNanos(lease.getDurationNanos());
-    if (phase == LeaderPhase.AWAITING_LEASE) {
-      phase = LeaderPhase.ACTIVE;
-    }
-    replication.importChanges();
-    router.routeAll();
   }
 
   @Override
@@ -278,7 +261,7 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private long getLeadershipNanos() {
-    return runtime.getNanos() - activationNanos;
+    return runtime.getNanos() - startNanos;
   }
 
   /** Starts to hand over, and returns false if no standby could take over. */
@@ -301,7 +284,6 @@ public final class Leader implements Role, Appender.Listener {
     successor = node;
     phase =
         switch (phase) {
-          case AWAITING_LEASE -> LeaderPhase.HANDING_OVER;
           case ACTIVE -> LeaderPhase.FINISHING_FORWARDS;
           case FINISHING_FORWARDS, HANDING_OVER, CLOSED -> phase;
         };
@@ -313,6 +295,7 @@ public final class Leader implements Role, Appender.Listener {
     phase = LeaderPhase.CLOSED;
     partition.applier().setChangeListener(_ -> {});
     appender.close();
+    fenceChecker.close();
     replication.close();
     router.close();
     feedSource.close();
@@ -354,7 +337,7 @@ public final class Leader implements Role, Appender.Listener {
     Message.Handover handover =
         new Message.Handover(
             writer.getEpoch(),
-            /* leaseReleased= */ runtime.hasReached(activationNanos),
+            /* leaseReleased= */ true,
             cause,
             context.health().computePeakReadRate());
     if (nextLeader != null && nextLeader == runtime.settings().node()) {

@@ -1,7 +1,6 @@
 package io.lineal.core.role;
 
 import io.lineal.core.format.LogEntry;
-import io.lineal.core.log.Lease;
 import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Applier;
@@ -25,8 +24,6 @@ public final class Recovery implements Role {
   private final Applier applier;
   private final PartitionLog.Writer writer;
   private final Map<Long, LogEntry> pushedEntries;
-  private final long fenceNanos;
-  private final boolean skipsLeaseWait;
   private final Message.@Nullable Handover acceptedHandover;
   private boolean promoted;
   private boolean closed;
@@ -35,15 +32,12 @@ public final class Recovery implements Role {
       RoleContext context,
       PartitionLog.Writer writer,
       Map<Long, LogEntry> pushedEntries,
-      boolean skipsLeaseWait,
       Message.@Nullable Handover acceptedHandover) {
     this.context = context;
     this.runtime = context.partition().runtime();
     this.applier = context.partition().applier();
     this.writer = writer;
     this.pushedEntries = pushedEntries;
-    this.fenceNanos = runtime.getNanos();
-    this.skipsLeaseWait = skipsLeaseWait;
     this.acceptedHandover = acceptedHandover;
   }
 
@@ -154,12 +148,7 @@ public final class Recovery implements Role {
   private void becomeLeader() {
     if (!closed) {
       promoted = true;
-      // Wait for the logged lease, since the fenced leader's failover.lease may differ from this
-      // node's (F3).
-      long leaseNanos =
-          skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
-      long activationNanos = fenceNanos + Lease.getFailoverWaitNanos(leaseNanos);
-      context.transition().accept(new Leader(context, writer, activationNanos, acceptedHandover));
+      context.transition().accept(new Leader(context, writer, acceptedHandover));
     }
   }
 }

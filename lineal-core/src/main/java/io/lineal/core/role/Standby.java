@@ -282,9 +282,6 @@ public final class Standby implements Role {
     if (writer.getEpoch() > 1 && (handover == null || handover.cause() != Impairment.NONE)) {
       runtime.metrics().failovers++;
     }
-    // F3: there is no lease to wait for if nobody has led, or the fenced epoch gave its lease up.
-    boolean skipsLeaseWait =
-        writer.getEpoch() == 1 || (handover != null && handover.leaseReleased());
     context
         .transition()
         .accept(
@@ -292,7 +289,6 @@ public final class Standby implements Role {
                 context,
                 writer,
                 follower == null ? Map.of() : follower.getUncommittedEntries(),
-                skipsLeaseWait,
                 handover));
   }
 

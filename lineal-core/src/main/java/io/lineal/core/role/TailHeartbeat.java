@@ -36,7 +36,7 @@ final class TailHeartbeat {
     this.requestNanos = health.getClock().getNanos() - REQUEST_TIMEOUT_NANOS;
   }
 
-  /** Runs once per tick while the lease is active. */
+  /** Runs once per tick while the leader serves. */
   void tick() {
     if (requestCount != replica.runtime().metrics().requests) {
       requestCount = replica.runtime().metrics().requests;

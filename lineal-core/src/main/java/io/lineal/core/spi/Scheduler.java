@@ -12,7 +12,8 @@ public interface Scheduler extends Executor {
   long getNanos();
 
   /**
-   * Returns the clock of request deadlines (T2) and of the lease (R2), which counts every pause.
+   * Returns the clock of request deadlines (T2) and of the last commit (K2), which counts every
+   * pause.
    */
   DeadlineClock getDeadlineClock();
 
