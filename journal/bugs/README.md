@@ -250,6 +250,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [380](380-token-weakens-default-read.md) | A session token weakened a read that named no level | fixed |
 | [381](381-comma-in-selected-field.md) | A selected field whose name has a comma vanished | fixed |
 | [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |
+| [390](390-readonly-reads-old-password.md) | After READONLY, a Redis connection read an old password | fixed |
 
 ## Leads
 

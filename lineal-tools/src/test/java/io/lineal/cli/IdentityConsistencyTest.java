@@ -113,9 +113,9 @@ final class IdentityConsistencyTest {
           .isTrue();
     }
     assertThat(sendHttp(strict, "GET /v1/records/remote?consistency=any")).isEqualTo(503);
-    assertThat(sendRedis(plain, "READONLY", "HLEN remote")).isEqualTo(":1");
+    assertThat(sendRedis(plain, "CLIENT SETNAME x:any", "HLEN remote")).isEqualTo(":1");
     for (String token : List.of(strict, redisLatest)) {
-      assertThat(sendRedis(token, "READONLY", "HLEN remote")).startsWith("-TRYAGAIN");
+      assertThat(sendRedis(token, "CLIENT SETNAME x:any", "HLEN remote")).startsWith("-TRYAGAIN");
       assertThat(sendRedis(token, "RECORD.GET remote ANY")).startsWith("-TRYAGAIN");
     }
   }

@@ -165,7 +165,7 @@ final class ReadDefaultsTest {
       assertThat(SessionToken.parse(token).isOverflowed()).isFalse();
     }
     try (Jedis redis = connectRedis(SITE_COUNT - 1)) {
-      redis.readonly();
+      redis.clientSetname("friends:any");
       for (Key key : friends) {
         assertThat(session.get(key, ReadOptions.ANY).isPresent()).isTrue();
         assertThat(overflowed.get(key, ReadOptions.ANY).isPresent()).isTrue();

@@ -117,7 +117,12 @@ final class RedisEndpoint implements BatchEndpoint, AutoCloseable {
       return List.of("RECORD.GET", request.key());
     }
     return request.minVersion() > 0
-        ? List.of("RECORD.GET", request.key(), "ATLEAST", Long.toString(request.minVersion()))
+        ? List.of(
+            "RECORD.GET",
+            request.key(),
+            request.level().name(),
+            "ATLEAST",
+            Long.toString(request.minVersion()))
         : List.of("RECORD.GET", request.key(), request.level().name());
   }
 

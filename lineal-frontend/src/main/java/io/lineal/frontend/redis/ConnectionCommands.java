@@ -29,8 +29,9 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
         -1,
         call -> call.getWordCount() == 1 ? Reply.status("PONG") : bulk(call.getBytes(1)));
     table.addLocal("ECHO", 2, call -> bulk(call.getBytes(1)));
-    table.addLocal("READONLY", 1, call -> setReadOnly(call, true));
-    table.addLocal("READWRITE", 1, call -> setReadOnly(call, false));
+    // As on a Redis master, READONLY has no effect: some cluster clients send it unasked.
+    table.addLocal("READONLY", 1, _ -> Reply.OK);
+    table.addLocal("READWRITE", 1, _ -> Reply.OK);
     table.addLocal("ASKING", 1, _ -> Reply.OK);
     table.addLocal("QUIT", 1, _ -> Reply.OK);
     table.addLocal("AUTH", -2, ConnectionCommands::authenticateConnection);
@@ -110,11 +111,6 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
     }
     String value = SETTINGS.get(call.getKeyword(2));
     return Reply.map(value == null ? List.of() : List.of(Map.entry(call.getText(2), bulk(value))));
-  }
-
-  private static Reply setReadOnly(Invocation call, boolean enabled) {
-    call.connection().setReadOnly(enabled);
-    return Reply.OK;
   }
 
   private String getMode() {

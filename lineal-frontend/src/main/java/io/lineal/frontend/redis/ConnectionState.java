@@ -6,12 +6,18 @@ import io.lineal.security.AuthenticationException;
 import io.lineal.security.Authenticator;
 import io.lineal.security.Principal;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What handshake commands have set on one connection. Confined to its event loop. */
 final class ConnectionState {
   /** Every stock client can name its connections, but few can send a command on each of them. */
-  private static final String LATEST_NAME_SUFFIX = ":latest";
+  private static final Map<String, ReadOptions> READ_OPTIONS_BY_NAME_SUFFIX =
+      Map.of(
+          ":any", ReadOptions.ANY,
+          ":monotonic", ReadOptions.MONOTONIC,
+          ":latest", ReadOptions.LATEST);
 
   private static final List<String> MULTIPLEXING_LIBRARIES =
       List.of("IOREDIS", "LETTUCE", "NODE-REDIS");
@@ -34,7 +40,7 @@ final class ConnectionState {
   private boolean hasLibraryName;
   private boolean resendsPipelines;
   private boolean multiplexing;
-  private boolean readOnly;
+  private ReadOptions readOptions = ReadOptions.DEFAULT;
 
   /**
    * Creates a state that needs {@link #authenticate}, unless {@code authenticator} is null.
@@ -68,6 +74,8 @@ final class ConnectionState {
           "a client name has at most 256 printable ASCII characters, and no space");
     }
     name = newName;
+    String suffix = name.substring(Math.max(name.lastIndexOf(':'), 0)).toLowerCase(Locale.ROOT);
+    readOptions = READ_OPTIONS_BY_NAME_SUFFIX.getOrDefault(suffix, ReadOptions.DEFAULT);
   }
 
   void setLibraryName(String upperCaseName) {
@@ -98,10 +106,6 @@ final class ConnectionState {
 
   void setResp3(boolean enabled) {
     resp3 = enabled;
-  }
-
-  void setReadOnly(boolean enabled) {
-    readOnly = enabled;
   }
 
   Principal getPrincipal() {
@@ -135,10 +139,7 @@ final class ConnectionState {
 
   /** Returns the options that the client has chosen for the commands that name no level. */
   ReadOptions getReadOptions() {
-    if (name.endsWith(LATEST_NAME_SUFFIX)) {
-      return ReadOptions.LATEST;
-    }
-    return readOnly ? ReadOptions.ANY : ReadOptions.DEFAULT;
+    return readOptions;
   }
 
   /** Returns true if the operator requires {@code LATEST} of Redis reads. For any thread. */

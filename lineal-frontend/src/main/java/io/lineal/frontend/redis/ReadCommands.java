@@ -97,9 +97,6 @@ record ReadCommands(RecordService records) {
     ReadOptions options = call.readOptions();
     if (levelWordCount > 0) {
       options = parseLevel(levelWordCount == 1 ? call.getKeyword(2) : "");
-    } else if (hasMinVersion && options.level() == null) {
-      // A connection has no token, so the version stands in for one that lists the key.
-      options = ReadOptions.MONOTONIC;
     }
     if (call.connection().isLatestRequired(call.caller().policy())) {
       options = ReadOptions.LATEST;

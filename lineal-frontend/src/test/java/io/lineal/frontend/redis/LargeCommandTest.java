@@ -40,7 +40,7 @@ final class LargeCommandTest {
     assertThat(second.readReply()).isEqualTo("-REFUSED " + LargeCommandLimit.CAUSE);
     second.send(encodeLargeCommand("DEL", "{b}"));
     assertThat(second.readReply()).isEqualTo("-REFUSED " + LargeCommandLimit.CAUSE);
-    assertThat(second.call("READONLY")).isEqualTo("+OK");
+    assertThat(second.call("CLIENT SETNAME x:any")).isEqualTo("+OK");
     assertThat(second.call("EXISTS {b}0 {b}1")).isEqualTo(":0");
   }
 

@@ -20,22 +20,27 @@ final class RedisReadLevelTest {
       delimiter = '|',
       textBlock =
           """
-          redis.reads_latest   | false     | PING                        | HGETALL a                  | LATEST
-          redis.reads_latest   | false     | READONLY                    | HGETALL a                  | ANY
-          redis.reads_latest   | false     | READONLY,READWRITE          | HGETALL a                  | LATEST
-          redis.reads_latest   | false     | READONLY,CLIENT SETNAME x:latest | HGETALL a             | LATEST
-          redis.reads_latest   | false     | PING                        | RECORD.GET a MONOTONIC     | MONOTONIC
-          redis.reads_latest   | false     | PING                        | RECORD.GET a ATLEAST 0     | MONOTONIC
-          redis.reads_latest   | false     | PING                        | RECORD.GET a ANY ATLEAST 0 | ANY
-          redis.reads_latest   | true      | READONLY                    | HGETALL a                  | LATEST
-          redis.reads_latest   | true      | PING                        | RECORD.GET a ANY           | LATEST
-          redis.reads_latest   | true      | READONLY                    | RECORD.GET a ATLEAST 0     | LATEST
-          reads.default_level  | monotonic | PING                        | HGETALL a                  | MONOTONIC
-          reads.default_level  | monotonic | READONLY                    | HGETALL a                  | ANY
-          reads.default_level  | any       | CLIENT SETNAME x:latest     | HGETALL a                  | LATEST
-          reads.required_level | monotonic | READONLY                    | HGETALL a                  | MONOTONIC
-          reads.required_level | latest    | READONLY                    | EXISTS a                   | LATEST
-          reads.required_level | latest    | PING                        | RECORD.GET a ANY           | LATEST
+          redis.reads_latest   | false     | PING                                  | HGETALL a                  | LATEST
+          redis.reads_latest   | false     | READONLY                              | HGETALL a                  | LATEST
+          redis.reads_latest   | false     | READONLY                              | RECORD.GET a               | LATEST
+          redis.reads_latest   | false     | CLIENT SETNAME x:any                  | HGETALL a                  | ANY
+          redis.reads_latest   | false     | CLIENT SETNAME x:ANY,READWRITE        | GET a                      | ANY
+          redis.reads_latest   | false     | CLIENT SETNAME x:monotonic            | HGETALL a                  | MONOTONIC
+          redis.reads_latest   | false     | CLIENT SETNAME any                    | HGETALL a                  | LATEST
+          redis.reads_latest   | false     | CLIENT SETNAME x:any:1                | HGETALL a                  | LATEST
+          redis.reads_latest   | false     | CLIENT SETNAME x:any,CLIENT SETNAME x | HGETALL a                  | LATEST
+          redis.reads_latest   | false     | PING                                  | RECORD.GET a MONOTONIC     | MONOTONIC
+          redis.reads_latest   | false     | PING                                  | RECORD.GET a ATLEAST 0     | LATEST
+          redis.reads_latest   | false     | PING                                  | RECORD.GET a ANY ATLEAST 0 | ANY
+          redis.reads_latest   | true      | CLIENT SETNAME x:any                  | HGETALL a                  | LATEST
+          redis.reads_latest   | true      | PING                                  | RECORD.GET a ANY           | LATEST
+          redis.reads_latest   | true      | CLIENT SETNAME x:any                  | RECORD.GET a ATLEAST 0     | LATEST
+          reads.default_level  | monotonic | PING                                  | HGETALL a                  | MONOTONIC
+          reads.default_level  | monotonic | READONLY                              | HGETALL a                  | MONOTONIC
+          reads.default_level  | any       | CLIENT SETNAME x:latest               | HGETALL a                  | LATEST
+          reads.required_level | monotonic | CLIENT SETNAME x:any                  | HGETALL a                  | MONOTONIC
+          reads.required_level | latest    | CLIENT SETNAME x:any                  | EXISTS a                   | LATEST
+          reads.required_level | latest    | PING                                  | RECORD.GET a ANY           | LATEST
           """)
   void selectsLevel(
       String setting, String value, String handshake, String command, ReadLevel expected)
@@ -83,7 +88,7 @@ final class RedisReadLevelTest {
     try (TestNode node = new TestNode(settings, ConnectionLimits.DEFAULT);
         TestSocket socket = new TestSocket(node.getConfig(0).respPort())) {
       node.setLeader(1, 1);
-      socket.call("READONLY");
+      socket.call("CLIENT SETNAME x:any");
       assertThat(socket.call("HGET a x")).startsWith("-MOVED");
     }
   }

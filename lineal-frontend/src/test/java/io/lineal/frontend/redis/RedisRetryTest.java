@@ -175,9 +175,9 @@ final class RedisRetryTest {
   /** The level that the command names counts, and not that of the connection. */
   @ParameterizedTest
   @CsvSource({
-    "READONLY, MONOTONIC, true",
-    "READONLY, LATEST, true",
-    "READONLY, '', false",
+    "CLIENT SETNAME x:any, MONOTONIC, true",
+    "CLIENT SETNAME x:any, LATEST, true",
+    "CLIENT SETNAME x:any, '', false",
     "READWRITE, ANY, false"
   })
   void refusesARecordGetBehindAWriteThatWillBeRetriedUnlessItsLevelIsAny(
