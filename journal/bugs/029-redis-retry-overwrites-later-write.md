@@ -43,3 +43,5 @@ Applications see `REFUSED` where a client used to retry, as in a failover that o
 ## Test
 
 `RedisRetryTest`. On real processes, 0 of 5 rounds kept an older value. ioredis with its defaults wrote 30 keys through a cut, half of them with recurring values: each ended at its last acknowledged write, and 137 overtaken retries were refused.
+
+Since 0.3.0 no reply is `TRYAGAIN` ([the design](../redis-resends.md)). `PendingRetries` and its tests are gone; `RedisRetryTest.invitesNoClientToRetry` shows that no such retry is invited.

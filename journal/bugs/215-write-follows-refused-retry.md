@@ -13,3 +13,5 @@ Found by a model tester of histories, about three times in each run. It came wit
 **Cost.** On a busy connection, this refusal too can refuse the writes to its key for 2 s.
 
 **Test.** `RedisRetryTest.refusesThePipelinedWritesBehindAnOvertakenRetry`.
+
+Since 0.3.0 no reply is `TRYAGAIN` ([the design](../redis-resends.md)). `PendingRetries` and its tests are gone; `RedisRetryTest.invitesNoClientToRetry` shows that no such retry is invited.

@@ -17,3 +17,5 @@ Waiting longer would only lower that rate, and would leave a client that is bloc
 **Cost.** One connection carries at most about 256 KiB of replies in a round trip.
 
 **Test.** `ReadAheadTest`. No test in CI covers the send buffer. `ConnectionLimitsTest.shedsNoRequestOfAClientThatReadsVerySlowly` is expected to fail.
+
+**Since 0.3.0.** Netty counts a buffer as pending until all of it is sent, so a reader of 1 MB values needed 500 KB/s. Progress within a buffer now counts (`ReadAheadTest`). A `:bulk` connection may pause for 20 s, which lowers the rate to about 5 KB/s.

@@ -15,3 +15,5 @@ A model tester of the clients suspected it from reading the fix of [bug 29](029-
 **Cost.** If a client repeats none of N such writes, and then changes the key, up to N new commands with the old words are refused within the next minute, where it was one.
 
 **Test.** `PendingRetriesTest`.
+
+Since 0.3.0 no reply is `TRYAGAIN` ([the design](../redis-resends.md)). `PendingRetries` and its tests are gone; `RedisRetryTest.invitesNoClientToRetry` shows that no such retry is invited.

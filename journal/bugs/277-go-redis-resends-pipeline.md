@@ -1,6 +1,6 @@
 # 277. go-redis applied the writes of a pipeline four times
 
-State: partly fixed
+State: fixed
 
 Found by a model tester of the clients.
 
@@ -8,16 +8,11 @@ Found by a model tester of the clients.
 
 **Cause.** go-redis takes the error of a pipeline's first command for that of the whole pipeline, and sends all of it again after `TRYAGAIN`. Redis rarely gives that error, and never as a standalone server. Lineal gives it for every definite refusal, and runs the other commands.
 
-**Fix.**
+**The first fix, which was replaced.** A client that named itself go-redis got `REFUSED`, and so did an unnamed one whose pipeline looked like go-redis's. That missed pipelines that arrive in parts, commands in upper case,
+and the asynchronous cluster client of redis-rs, which sends a whole pipeline again for `TRYAGAIN` or `MOVED` at any position.
 
-- A connection that names go-redis in `CLIENT SETINFO LIB-NAME` gets `REFUSED` in place of every `TRYAGAIN`.
-- go-redis does not name itself if it is old or has `DisableIdentity`. So on a connection without a library name, the first command of a pipeline gets `REFUSED` too if a write behind it may run, or if the pipeline has not arrived whole (`PipelineResend`).
-  On a cluster port, whose other clients repeat only the refused command, this needs a command name in lower case, as go-redis sends it.
+**Fix.** No reply is `TRYAGAIN`, for any client, and a command behind an unanswered write to its slot is forwarded in place of `MOVED`. [The design](../redis-resends.md) has the options.
 
-**What remains.** A go-redis without a name is missed if its pipeline arrives in parts, of which the first has no write and ends exactly with a command: the node has then seen the same bytes as for a complete pipeline of reads.
-So is one on a cluster port whose first command is a `Do` with a name in upper case.
-`RedisRetryTest.invitesNoResendOfAPipelineThatArrivesInParts` and `invitesNoResendOfAPipelineThatBeginsInUpperCase` are expected to fail.
+**Cost.** No stock client repeats a refusal by itself.
 
-**Cost.** go-redis no longer repeats a refused command by itself. Nor does an ioredis that names no library, in the case above.
-
-**Test.** `RedisRetryTest.invitesNoRetryOfAClientThatResendsWholePipelines`, `invitesNoResendOfALowerCasePipelineOfAnUnnamedClient` and `RedisIdentityTest.standalonePortInvitesNoResendOfAPipelineWithAWriteThatRuns`. On real processes, both counters now end at 1.
+**Test.** `RedisRetryTest.invitesNoClientToRetry` and `forwardsTheCommandsBehindAWriteWhoseSlotHasMoved`.

@@ -17,3 +17,5 @@ Remembering refused reads as [bug 29](029-redis-retry-overwrites-later-write.md)
 **Cost.** A refused read refuses the pipelined writes to its key. On a busy connection, a write's `TRYAGAIN` can refuse the reads of its key for 2 s.
 
 **Test.** `RedisRetryTest.refusesTheWriteBehindARefusedRead` and `refusesTheReadBehindAWriteThatWillBeRetried`. On real processes, all 384 values are now returned.
+
+Since 0.3.0 only `MOVED` invites a retry, and the test of the read is `RedisRetryTest.redirectsAReadBehindARedirectedWriteUnlessItsLevelIsAny`.

@@ -1,6 +1,6 @@
 # 280. Full buffers closed a Redis connection, and its client resent an applied write
 
-State: partly fixed
+State: fixed
 
 Found by a model tester of the clients.
 
@@ -16,9 +16,9 @@ Input that arrived while the budget was full ended its connection too, after one
 
 A client that never reads is still disconnected by the stall timeout.
 
-**What remains.** A command without arguments, or an incomplete inline one, still ends a connection that exceeds its 32 KiB while the budget is full. `MULTI` and `EXEC` cannot be skipped, or the commands between them would run.
-`ConnectionLimitsTest.answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed` and `answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed` are expected to fail.
+A command without arguments, or an incomplete inline one, at first still ended the connection, because `MULTI` and `EXEC` could not be skipped. Now the decoder itself follows transactions, so every later stage may drop any command.
+Beyond the budget it keeps 512 bytes of such a command, and skips a longer one. A skipped line could be that of an HTTP request, so a `Host:` line ends the connection too.
 
 **Cost.** The replies to writes can exceed the budget by their framing.
 
-**Test.** `ConnectionLimitsTest.refusesAReadWhoseReplyExceedsTheBudgetAndKeepsItsConnection` and `answersEveryCommandOfAPipelineThatArrivesWhileTheBudgetIsUsed`. On real processes, all 192 counters now end at 1.
+**Test.** `ConnectionLimitsTest.refusesAReadWhoseReplyExceedsTheBudgetAndKeepsItsConnection` and `answersEveryCommandOfAPipelineThatArrivesWhileTheBudgetIsUsed`. Also `answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed`, `answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed` and `runsNoCommandOfATransactionWhoseStartWasRefused`. On real processes, all 192 counters now end at 1.

@@ -18,3 +18,6 @@ The first version did so for every client, and a model tester showed that a rest
 **Cost.** Another multiplexed client, with over 128 reads or 1,024 commands in flight, gets refusals for up to 2 s, where it used to reconnect and resend.
 
 **Test.** `DrainTest.answersTheWholePipelineThatItInterruptsUnlessItsClientMultiplexes`.
+
+**Since 0.3.0** no client is recognized by its name. A connection that has written since it was last idle, and has waiting commands, is served until it is next idle, or for 2 s, in which everything that had arrived ends.
+Nothing is refused, so a multiplexed client needs no exemption. The test is `DrainTest.answersTheWholePipelineThatItInterrupts`. What remains is a limit of the protocol.

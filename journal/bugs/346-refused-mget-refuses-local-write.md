@@ -1,6 +1,6 @@
 # 346. During a cut, a refused MGET refuses the pipelined writes to its local keys
 
-State: open
+State: fixed
 
 A model tester suspected it from reading the fix of [bug 278](278-retried-read-runs-after-write.md). It was shown in a test with sockets, and not on real processes.
 
@@ -11,6 +11,9 @@ A model tester suspected it from reading the fix of [bug 278](278-retried-read-r
 **An attempt that was dropped.** A read of several keys got `REFUSED`, which no stock client repeats, and stopped no write. The `SET` then ran.
 But so did the `DEL` of `MGET local remote`, `DEL local`, which deleted a value that its client had failed to read. That is worse than a refusal that the application can repeat, and cluster clients would also lose their retries of `MGET`.
 
-**To avoid it.** Wait for the reply to an `MGET` before writing its keys, or write them on another connection.
+**Fix.** No client repeats a refused read any more ([bug 277](277-go-redis-resends-pipeline.md)), so the attempt came back in a narrower form. A read of several keys that fails at a key's master stops no write.
+A refused read of one key, and any that full buffers refuse, still stop the writes behind them.
 
-**Test.** `RedisRetryTest.runsTheWriteToALocalKeyBehindAnMgetThatARemoteKeyFails` is expected to fail.
+**Cost.** The `DEL` of `MGET local remote`, `DEL local` runs during a cut, as it does in Redis behind any failed read.
+
+**Test.** `RedisRetryTest.runsTheWriteToALocalKeyBehindAnMgetThatARemoteKeyFails`.

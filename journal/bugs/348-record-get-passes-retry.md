@@ -13,3 +13,5 @@ Found by a model tester of the clients. It is a remainder of [bug 278](278-retri
 **Cost.** None beyond that of bug 278.
 
 **Test.** `RedisRetryTest.refusesARecordGetBehindAWriteThatWillBeRetriedUnlessItsLevelIsAny`.
+
+Since 0.3.0 only `MOVED` invites a retry, and the test of the read is `RedisRetryTest.redirectsAReadBehindARedirectedWriteUnlessItsLevelIsAny`.

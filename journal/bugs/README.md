@@ -34,15 +34,12 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
 | [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | open |
-| [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | partly fixed |
-| [280](280-full-buffers-close-redis-connection.md) | Full buffers closed a Redis connection, and its client resent an applied write | partly fixed |
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 | [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | open |
 | [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | open |
-| [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
 ## Fixed, refuted or not reproduced
@@ -217,8 +214,10 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [273](273-large-commands-exclude-small-ones.md) | Commands with thousands of keys got those of other connections refused | fixed |
 | [274](274-ipv6-host-is-accepted.md) | The configuration accepted an IPv6 host, at which no node can listen | fixed |
 | [275](275-handover-fails-readiness-probes.md) | Each handover failed the readiness probes of several nodes | fixed |
+| [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | fixed |
 | [278](278-read-retry-follows-later-write.md) | The retry of a pipelined read ran after the write behind it | fixed |
 | [279](279-bounded-feed-drops-batch.md) | `BoundedFeed` dropped a batch when it threw | fixed |
+| [280](280-full-buffers-close-redis-connection.md) | Full buffers closed a Redis connection, and its client resent an applied write | fixed |
 | [283](283-bounded-feed-ends-on-old-page.md) | `BoundedFeed` could name a healthy site as missing | fixed |
 | [285](285-second-fence-reuses-versions.md) | A lost write that reappears at a second fence gets too low a version | fixed |
 | [286](286-delta-applied-to-marker.md) | A replay applies a delta to the marker of a purged record | fixed |
@@ -246,11 +245,13 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [332](332-hyphen-key-exits-zero.md) | A command with a key that starts with `-h` or `-V` does nothing, and exits with 0 | fixed |
 | [333](333-failed-condition-has-no-token.md) | A command's failed condition shows a version, but returns no session token | fixed |
 | [345](345-header-closes-redis-connection.md) | At full buffers, input with only a command's header closed a Redis connection | fixed |
+| [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | fixed |
 | [348](348-record-get-passes-retry.md) | After READONLY, a RECORD.GET at a higher level passed the retry of a write | fixed |
 | [380](380-token-weakens-default-read.md) | A session token weakened a read that named no level | fixed |
 | [381](381-comma-in-selected-field.md) | A selected field whose name has a comma vanished | fixed |
 | [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |
 | [390](390-readonly-reads-old-password.md) | After READONLY, a Redis connection read an old password | fixed |
+| [391](391-pipeline-outlasts-client-timeout.md) | A pipeline of remote reads outlasted its client's timeout, and its write was repeated | fixed |
 
 ## Leads
 

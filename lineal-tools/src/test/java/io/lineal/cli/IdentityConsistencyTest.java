@@ -79,7 +79,7 @@ final class IdentityConsistencyTest {
     }
     assertThat(sendHttp(plain, "GET /v1/records/remote")).isEqualTo(503);
     assertThat(sendHttp(local, "GET /v1/records/remote")).isEqualTo(200);
-    assertThat(sendRedis(plain, "HLEN remote")).startsWith("-TRYAGAIN");
+    assertThat(sendRedis(plain, "HLEN remote")).startsWith("-REFUSED");
     assertThat(sendRedis(local, "HLEN remote")).isEqualTo(":1");
   }
 
@@ -115,8 +115,8 @@ final class IdentityConsistencyTest {
     assertThat(sendHttp(strict, "GET /v1/records/remote?consistency=any")).isEqualTo(503);
     assertThat(sendRedis(plain, "CLIENT SETNAME x:any", "HLEN remote")).isEqualTo(":1");
     for (String token : List.of(strict, redisLatest)) {
-      assertThat(sendRedis(token, "CLIENT SETNAME x:any", "HLEN remote")).startsWith("-TRYAGAIN");
-      assertThat(sendRedis(token, "RECORD.GET remote ANY")).startsWith("-TRYAGAIN");
+      assertThat(sendRedis(token, "CLIENT SETNAME x:any", "HLEN remote")).startsWith("-REFUSED");
+      assertThat(sendRedis(token, "RECORD.GET remote ANY")).startsWith("-REFUSED");
     }
   }
 
@@ -129,7 +129,7 @@ final class IdentityConsistencyTest {
     assertThat(sendHttp(durable, "PUT /v1/records/local")).isEqualTo(503);
     assertThat(sendHttp(durable, "PUT /v1/records/local?sites=1")).isEqualTo(200);
     assertThat(sendHttp(plain, "PUT /v1/records/local")).isEqualTo(200);
-    assertThat(sendRedis(durable, "HMSET local a 1")).startsWith("-TRYAGAIN");
+    assertThat(sendRedis(durable, "HMSET local a 1")).startsWith("-REFUSED");
     assertThat(sendRedis(plain, "HMSET local a 1")).isEqualTo("+OK");
   }
 
@@ -138,7 +138,7 @@ final class IdentityConsistencyTest {
   void defaultSiteCountAppliesToARedisWriteThatOnlyReads() throws IOException {
     assertThat(sendRedis(plain, "SET string 1")).isEqualTo("+OK");
 
-    assertThat(sendRedis(durable, "SET string 1 NX GET")).matches("-(TRYAGAIN|REFUSED) .*");
+    assertThat(sendRedis(durable, "SET string 1 NX GET")).matches("-REFUSED .*");
   }
 
   @Test

@@ -196,7 +196,7 @@ final class ReadDefaultsTest {
           .isInstanceOf(RefusedException.class);
       assertThatThrownBy(() -> readPassword(Protocol.HTTP, site, key)).hasMessageContaining("503");
       assertThatThrownBy(() -> readPassword(Protocol.REDIS, site, key))
-          .hasMessageStartingWith("TRYAGAIN");
+          .hasMessageStartingWith("REFUSED");
       assertThatThrownBy(() -> session.get(key)).isInstanceOf(RefusedException.class);
       assertThatThrownBy(() -> sendHttp(createSessionRead(site, key, session)))
           .hasMessageContaining("503");

@@ -1,7 +1,6 @@
 package io.lineal.frontend.net;
 
 import io.lineal.protocol.DeadlineClock;
-import io.lineal.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -154,7 +153,7 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
    */
   void recordReply(Arrival arrival) {
     long nowNanos = DeadlineClock.SYSTEM.getNanos();
-    if (nowNanos - arrival.earliestNanos() < Limits.DEFAULT_TIMEOUT.toNanos()
+    if (nowNanos - arrival.earliestNanos() < PipeliningHandler.PIPELINE_TIMEOUT.toNanos()
         || (!suspended && nowNanos - readRequestedNanos > REFILL_NANOS)
         || (lastChargeNanos != null && arrival.earliestNanos() - lastChargeNanos <= 0)) {
       return;

@@ -163,6 +163,11 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return isCharged;
   }
 
+  /** Returns the bytes that {@link #tryChargeResult} grants to a connection of an idle port. */
+  long getMaxResultBytes() {
+    return limits.sharedBytes() - limits.sharedBytes() / 8 + ALLOWANCE_BYTES;
+  }
+
   /** Returns true if this connection draws on the shared budget, and half of that is in use. */
   boolean isBudgetLow() {
     return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;

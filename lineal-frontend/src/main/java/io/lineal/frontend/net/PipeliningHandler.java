@@ -1,6 +1,7 @@
 package io.lineal.frontend.net;
 
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,10 +17,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,16 +38,16 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** The refusal of a shorter reply would save little, and its request may have had an effect. */
   private static final int MAX_UNREFUSED_REPLY_BYTES = 1024;
 
-  /** During a drain, a pipeline counts as complete after this long without input. */
-  private static final Duration PIPELINE_PAUSE = Duration.ofMillis(100);
-
-  /** Ends the refusals for a multiplexed connection, whose input never pauses. */
-  private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(2);
+  /**
+   * The timeout of a request whose client resends it after a timeout of its own. The reply must
+   * precede that, which is 2 s by default in Jedis.
+   */
+  protected static final Duration PIPELINE_TIMEOUT = Duration.ofMillis(1800);
 
   private final class Exchange {
     final Q request;
     final Arrival arrival;
-    final ResultBudget results = new ResultBudget(guard);
+    final ResultBudget results;
     long chargedBytes;
     long sequence;
 
@@ -61,6 +60,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       this.request = request;
       this.arrival = arrival;
       this.chargedBytes = chargedBytes;
+      this.results = new ResultBudget(guard, chargedBytes);
     }
   }
 
@@ -75,7 +75,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private boolean finishing;
   private boolean draining;
   private long drainStartNanos;
-  private boolean refusesRequests;
   private boolean closed;
   private boolean advanceScheduled;
   private @Nullable EventLoop nextEventLoop;
@@ -140,8 +139,13 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return null;
   }
 
-  /** Returns true if the client may resend answered requests when its connection ends. */
-  protected boolean mayResendPipeline() {
+  /** Returns true if a write has started since {@link #handleIdle}, which a resend would repeat. */
+  protected boolean hasWrittenInPipeline() {
+    return false;
+  }
+
+  /** Returns true if the client prefers a long wait to a refusal. */
+  protected boolean isBulk() {
     return false;
   }
 
@@ -159,18 +163,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return arrival.receivedNanos() - lastReadTimeoutNanos < 0
         ? arrival.earliestNanos()
         : DeadlineClock.SYSTEM.getNanos();
-  }
-
-  /** Returns the requests whose replies are unsent, in order. */
-  protected final Iterator<Q> iterateRequests() {
-    return Stream.concat(running.stream(), waiting.stream())
-        .map(exchange -> exchange.request)
-        .iterator();
-  }
-
-  /** Returns true if the socket may hold input that has not been read. */
-  protected final boolean hasUnreadInput() {
-    return guard.getArrivals().hasBacklog();
   }
 
   /** Ends the connection after the requests that have started. No later one takes effect. */
@@ -251,20 +243,17 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   /**
    * A client that awaits a whole pipeline sends all of it again if the connection ends before the
-   * last reply. So a connection with waiting requests refuses those and further ones, until its
-   * input pauses.
+   * last reply. So a connection that has written, and has waiting requests, ends when it is next
+   * idle, or once all that had arrived has had its timeout.
    */
   private void handleDrain() {
-    if (!draining) {
+    boolean isFirst = !draining;
+    if (isFirst) {
       draining = true;
-      refusesRequests = mayResendPipeline() && !waiting.isEmpty();
       drainStartNanos = System.nanoTime();
     }
-    boolean hasEnded =
-        guard.isIdleFor(PIPELINE_PAUSE)
-            || (waiting.isEmpty()
-                && System.nanoTime() - drainStartNanos > MAX_REFUSAL_DURATION.toNanos());
-    if (!refusesRequests || hasEnded) {
+    if ((isFirst && (waiting.isEmpty() || !hasWrittenInPipeline()))
+        || System.nanoTime() - drainStartNanos > Limits.DEFAULT_TIMEOUT.toNanos()) {
       dropWaitingRequests();
     }
   }
@@ -314,6 +303,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       context.flush();
       if (running.isEmpty() && waiting.isEmpty() && !guard.getArrivals().hasBacklog()) {
         handleIdle();
+        if (draining) {
+          dropWaitingRequests();
+        }
       }
     }
     if (!context.channel().isActive()) {
@@ -321,7 +313,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     // Netty's epoll transport fails a channel that resumes reading after the end of its input.
     if (!((DuplexChannel) context.channel()).isInputShutdown()) {
-      readAhead.updateState(context.channel(), !waiting.isEmpty(), () -> scheduleAdvance(context));
+      readAhead.updateState(
+          context.channel(), !waiting.isEmpty(), isBulk(), () -> scheduleAdvance(context));
       setReading(context, waiting.isEmpty() || readAhead.mayRead(context.channel()));
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
@@ -363,10 +356,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       exchange.sequence = ++startedCount;
       running.add(exchange);
       started = true;
-      Q request =
-          refusesRequests ? createOverloadRequest("the node is stopping") : exchange.request;
       var _ =
-          execute(request, exchange.sequence, exchange.arrival, exchange.results)
+          execute(exchange.request, exchange.sequence, exchange.arrival, exchange.results)
               .whenComplete((reply, failure) -> handleOutcome(context, exchange, reply, failure));
     }
     return started;

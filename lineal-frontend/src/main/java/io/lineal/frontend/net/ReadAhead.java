@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.protocol.Limits;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,31 @@ final class ReadAhead {
   private static final long MAX_HELD_BYTES = 4 << 20;
 
   private static final long STALL_NANOS = Limits.DEFAULT_TIMEOUT.toNanos();
+
+  /** TCP shows a reader's progress in steps of about 100 KB. */
+  private static final long BULK_STALL_NANOS = 10 * STALL_NANOS;
+
+  /**
+   * How far a channel has sent its output. Netty counts a buffer as pending until all of it is
+   * sent, and further replies raise that count.
+   */
+  private record SendPosition(int bufferId, long sentBytes, long pendingBytes) {
+    static SendPosition read(Channel channel) {
+      ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+      return output == null
+          ? new SendPosition(0, 0, 0)
+          : new SendPosition(
+              System.identityHashCode(output.current()),
+              output.currentProgress(),
+              output.totalPendingWriteBytes());
+    }
+
+    boolean isAfter(SendPosition earlier) {
+      return bufferId != earlier.bufferId
+          || sentBytes != earlier.sentBytes
+          || pendingBytes < earlier.pendingBytes;
+    }
+  }
 
   private final ConnectionGuard guard;
   private final boolean readsRepliesLate;
@@ -47,20 +73,21 @@ final class ReadAhead {
   }
 
   /** Runs {@code onStall} if requests wait, and the channel is not writable for a while. */
-  void updateState(Channel channel, boolean hasWaitingRequests, Runnable onStall) {
+  void updateState(Channel channel, boolean hasWaitingRequests, boolean isBulk, Runnable onStall) {
     shedding &= hasWaitingRequests;
     if (stallTimer == null && hasWaitingRequests && isBlocked(channel)) {
-      long unsentBytes = channel.bytesBeforeWritable();
+      SendPosition position = SendPosition.read(channel);
       Runnable task =
           () -> {
             // A slow reader can need longer than this to make the channel writable.
-            stalled = channel.bytesBeforeWritable() >= unsentBytes;
+            stalled = !SendPosition.read(channel).isAfter(position);
             if (!stalled) {
               stallTimer = null;
             }
             onStall.run();
           };
-      stallTimer = channel.eventLoop().schedule(task, STALL_NANOS, NANOSECONDS);
+      stallTimer =
+          channel.eventLoop().schedule(task, isBulk ? BULK_STALL_NANOS : STALL_NANOS, NANOSECONDS);
     }
   }
 

@@ -12,8 +12,14 @@ public final class ResultBudget {
   private long reservedBytes;
   private boolean released;
 
-  ResultBudget(ConnectionGuard guard) {
+  /** The bytes of the request, and of its results that were reserved or refused. */
+  private long requiredBytes;
+
+  private boolean hasRefused;
+
+  ResultBudget(ConnectionGuard guard, long requestBytes) {
     this.guard = guard;
+    this.requiredBytes = requestBytes;
   }
 
   /**
@@ -25,10 +31,31 @@ public final class ResultBudget {
     if (released) {
       return;
     }
+    requiredBytes += bytes;
     if (!guard.tryChargeResult(bytes)) {
-      throw new RefusedException(Status.OVERLOADED, guard.describeBudget());
+      hasRefused = true;
+      throw bytes > guard.getMaxResultBytes()
+          ? createSizeRefusal()
+          : new RefusedException(Status.OVERLOADED, guard.describeBudget());
     }
     reservedBytes += bytes;
+  }
+
+  /** Returns true if a result was refused, and would be at an idle port too. */
+  public synchronized boolean isTooLarge() {
+    return hasRefused && requiredBytes > guard.getMaxResultBytes();
+  }
+
+  public RefusedException createSizeRefusal() {
+    return new RefusedException(
+        Status.TOO_LARGE,
+        "the results of one request exceed the limit of "
+            + getMaxBytes()
+            + " bytes; ask for fewer keys");
+  }
+
+  public long getMaxBytes() {
+    return guard.getMaxResultBytes();
   }
 
   /** Stops accounting for a result that the request no longer retains. */
@@ -36,6 +63,7 @@ public final class ResultBudget {
     long releasedBytes = Math.min(bytes, reservedBytes);
     guard.release(releasedBytes);
     reservedBytes -= releasedBytes;
+    requiredBytes -= releasedBytes;
   }
 
   synchronized void releaseAll() {

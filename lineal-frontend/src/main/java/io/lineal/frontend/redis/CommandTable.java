@@ -31,10 +31,6 @@ final class CommandTable {
       this.lastIndex = lastIndex;
     }
 
-    List<byte[]> selectWords(List<byte[]> words) {
-      return words.subList(1, this == ALL ? words.size() : 1 + lastIndex);
-    }
-
     List<Key> extract(List<byte[]> words) {
       return switch (this) {
         case NONE -> List.of();

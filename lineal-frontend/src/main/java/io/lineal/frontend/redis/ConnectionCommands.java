@@ -89,12 +89,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
   private static Reply runClientSubcommand(Invocation call) {
     ConnectionState connection = call.connection();
     return switch (call.getKeyword(1)) {
-      case "SETINFO" -> {
-        if (call.getWordCount() == 4 && call.getKeyword(2).equals("LIB-NAME")) {
-          connection.setLibraryName(call.getKeyword(3));
-        }
-        yield Reply.OK;
-      }
+      case "SETINFO" -> Reply.OK;
       case "SETNAME" -> {
         connection.setName(call.getText(2));
         yield Reply.OK;

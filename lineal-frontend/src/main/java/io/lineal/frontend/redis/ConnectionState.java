@@ -5,7 +5,6 @@ import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Authenticator;
 import io.lineal.security.Principal;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,7 @@ final class ConnectionState {
           ":monotonic", ReadOptions.MONOTONIC,
           ":latest", ReadOptions.LATEST);
 
-  private static final List<String> MULTIPLEXING_LIBRARIES =
-      List.of("IOREDIS", "LETTUCE", "NODE-REDIS");
+  private static final String BULK_NAME_SUFFIX = ":bulk";
 
   /** The user name that clients send when they were given only a password. */
   static final String DEFAULT_USER = "default";
@@ -37,9 +35,7 @@ final class ConnectionState {
   private Principal principal;
   private String name = "";
   private boolean resp3;
-  private boolean hasLibraryName;
-  private boolean resendsPipelines;
-  private boolean multiplexing;
+  private boolean bulk;
   private ReadOptions readOptions = ReadOptions.DEFAULT;
 
   /**
@@ -76,28 +72,15 @@ final class ConnectionState {
     name = newName;
     String suffix = name.substring(Math.max(name.lastIndexOf(':'), 0)).toLowerCase(Locale.ROOT);
     readOptions = READ_OPTIONS_BY_NAME_SUFFIX.getOrDefault(suffix, ReadOptions.DEFAULT);
-  }
-
-  void setLibraryName(String upperCaseName) {
-    hasLibraryName = true;
-    multiplexing = MULTIPLEXING_LIBRARIES.stream().anyMatch(upperCaseName::startsWith);
-    resendsPipelines = upperCaseName.startsWith("GO-REDIS");
-  }
-
-  /** Returns true if the client is known to resend no command whose reply it has read. */
-  boolean isMultiplexing() {
-    return multiplexing;
-  }
-
-  boolean hasLibraryName() {
-    return hasLibraryName;
+    bulk = suffix.equals(BULK_NAME_SUFFIX);
   }
 
   /**
-   * Returns true if the client is known to answer {@code TRYAGAIN} with a {@link PipelineResend}.
+   * Returns true if the client has declared that it awaits every reply without a timeout. Its
+   * commands may then wait for any time before they start.
    */
-  boolean resendsPipelines() {
-    return resendsPipelines;
+  boolean isBulk() {
+    return bulk;
   }
 
   boolean isResp3() {

@@ -9,7 +9,10 @@ import io.lineal.security.AuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Maps failures to error replies. Clients retry {@code TRYAGAIN}, so it is always definite. */
+/**
+ * Maps failures to error replies. None is {@code TRYAGAIN}: some stock clients answer that by
+ * sending a whole pipeline again, and others by a retry that passes their later writes.
+ */
 final class Errors {
   private static final Logger LOGGER = LoggerFactory.getLogger(Errors.class);
 
@@ -28,7 +31,8 @@ final class Errors {
             case TOO_LARGE, INVALID -> Reply.error("ERR " + cause.getMessage());
             case NOT_AN_INTEGER -> Reply.error("ERR hash value is not an integer");
             case OVERFLOW -> Reply.error("ERR increment or decrement would overflow");
-            default -> new Reply.Refusal("TRYAGAIN " + cause.getMessage());
+            case FORBIDDEN -> Reply.error("NOPERM " + cause.getMessage());
+            default -> new Reply.Refusal("REFUSED " + cause.getMessage());
           };
       default -> {
         LOGGER.error("A Redis command failed", cause);

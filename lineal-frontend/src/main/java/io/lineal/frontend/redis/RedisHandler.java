@@ -13,18 +13,18 @@ import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.SharedRead;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import io.lineal.security.Right;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -32,14 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One Redis connection. Commands run concurrently, except that those on one key run in order. */
 final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Result> {
-  /** A write that waits for the window uses up its timeout, so this is large. */
-  private static final int WINDOW_SIZE = 1024;
-
-  /** The reply to a read can be as large as a record. */
-  private static final int MAX_RUNNING_READ_COUNT = 128;
-
-  /** With this many keys in its running commands, a connection starts no further one. */
-  private static final int MAX_RUNNING_KEY_COUNT = 8192;
+  /** Moves the start of each timeout back, so that it lasts {@link #PIPELINE_TIMEOUT}. */
+  private static final long REPLY_MARGIN_NANOS =
+      Limits.DEFAULT_TIMEOUT.minus(PIPELINE_TIMEOUT).toNanos();
 
   private static final int REQUEST_BYTES = 192;
   static final int WORD_BYTES = 24;
@@ -53,14 +48,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   private static final Reply CANCELLED = Reply.error("REFUSED the connection has closed");
 
-  /**
-   * A reply, and the protocol version that was in effect for its command.
-   *
-   * @param beginsPipeline true if all earlier commands had their replies when this one started
-   */
-  record Result(Reply reply, boolean resp3, boolean beginsPipeline) {}
+  /** A reply, and the protocol version that was in effect for its command. */
+  record Result(Reply reply, boolean resp3) {}
 
-  private final RespDecoder decoder;
   private final CommandTable commands;
   private final RecordService records;
   private final SlotMap slots;
@@ -68,30 +58,20 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final ConnectionState state;
   private final KeyedQueue queue;
   private final WriteGate writeGate = new WriteGate();
-  private final Queue<Long> runningReadSequences = new ArrayDeque<>();
-
-  /** By sequence, the key counts of the running commands that have several keys. */
-  private final Map<Long, Integer> runningKeyCounts = new HashMap<>();
-
-  private int runningKeyCount;
-  private long lastSentSequence;
+  private final RunningCommands running = new RunningCommands();
 
   /** By key, the read of the commands at the end of its queue, while none of them has started. */
   private final Map<Key, SharedRead> unstartedReads = new HashMap<>();
 
-  private final TransactionGuard transactionGuard = new TransactionGuard();
-
   RedisHandler(
       ConnectionGuard guard,
-      RespDecoder decoder,
       CommandTable commands,
       RecordService records,
       SlotMap slots,
       LargeCommandLimit largeCommands,
       ConnectionState state,
       Executor eventLoop) {
-    super(guard, WINDOW_SIZE, /* readsRepliesLate= */ true);
-    this.decoder = decoder;
+    super(guard, RunningCommands.WINDOW_SIZE, /* readsRepliesLate= */ true);
     this.commands = commands;
     this.records = records;
     this.slots = slots;
@@ -118,15 +98,12 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       reply = completedFuture(Errors.toReply(exception));
     }
     boolean resp3 = state.isResp3();
-    boolean beginsPipeline = sequence == lastSentSequence + 1;
-    return reply.thenApply(value -> new Result(value, resp3, beginsPipeline));
+    return reply.thenApply(value -> new Result(value, resp3));
   }
 
   private CompletableFuture<Reply> submitCommand(
       List<byte[]> words, long sequence, Arrival arrival, ResultBudget results) {
-    String keyword = Invocation.toKeyword(words.getFirst());
-    transactionGuard.checkCommand(keyword);
-    Command command = commands.getCommand(keyword);
+    Command command = commands.getCommand(Invocation.toKeyword(words.getFirst()));
     if (!command.acceptsWordCount(words.size())) {
       throw Invocation.createArityError(command.name());
     }
@@ -162,14 +139,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       long sequence,
       Arrival arrival,
       ResultBudget results) {
-    if (!command.write()) {
-      runningReadSequences.add(sequence);
-    }
-    if (keys.size() > 1) {
-      runningKeyCounts.put(sequence, keys.size());
-      runningKeyCount += keys.size();
-    }
     ReadOptions chosenOptions = state.getReadOptions();
+    Reply redirect = findRedirect(command, keys, principal.getPolicy(), chosenOptions);
+    running.addCommand(sequence, command.write(), keys, redirect != null);
+    boolean isBulk = state.isBulk();
     SharedRead sharedRead = findSharedRead(command, keys);
     boolean followsShedCommand = writeGate.followsShedCommand(arrival);
     return queue.submit(
@@ -180,16 +153,42 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
           }
           // The identity can have been removed or changed while the command was waiting.
           AccessPolicy policy = authorizeCommand(command, principal);
-          long readStartNanos =
-              command.write() ? arrival.earliestNanos() : getReadStartNanos(arrival);
-          Caller caller =
-              new Caller(policy, results, arrival.earliestNanos(), readStartNanos, sharedRead);
+          long startNanos = getStartNanos(arrival, isBulk) - REPLY_MARGIN_NANOS;
+          Caller caller = new Caller(policy, results, startNanos, startNanos, sharedRead);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
           Invocation call = new Invocation(words, keys, options, caller, state);
           return command.write() && followsShedCommand
               ? writeGate.runWrite(call, sequence, arrival, () -> completedFuture(SHED_REPLY))
-              : startCommand(command, call, sequence, arrival);
+              : startCommand(command, call, sequence, arrival, redirect);
         });
+  }
+
+  /**
+   * Returns the start of a command's timeout. A client whose own timeout covers a pipeline sends
+   * all of it again, so in a pipeline with a write, reads too count from their arrival.
+   */
+  private long getStartNanos(Arrival arrival, boolean isBulk) {
+    if (isBulk) {
+      return DeadlineClock.SYSTEM.getNanos();
+    }
+    return running.hasWritten() ? arrival.earliestNanos() : getReadStartNanos(arrival);
+  }
+
+  /**
+   * Returns {@code MOVED}, or null if the command runs here. Behind a write to its slot, it is
+   * forwarded instead, because some clients answer a redirect by sending the whole pipeline again.
+   */
+  private @Nullable Reply findRedirect(
+      Command command, List<Key> keys, AccessPolicy policy, ReadOptions chosenOptions) {
+    Reply redirect = keys.isEmpty() ? null : slots.findRedirect(keys.getFirst().getSlot());
+    if (redirect == null || running.hasWriteToSlot(keys.getFirst().getSlot())) {
+      return null;
+    }
+    boolean readsAnyReplica =
+        !command.write()
+            && !state.isLatestRequired(policy)
+            && records.selectReadLevel(policy, chosenOptions) == ReadLevel.ANY;
+    return readsAnyReplica ? null : redirect;
   }
 
   /** Returns the read that a command shares with its neighbours in the key's queue, if any. */
@@ -219,15 +218,18 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   private CompletableFuture<Reply> startCommand(
-      Command command, Invocation call, long sequence, Arrival arrival) {
+      Command command, Invocation call, long sequence, Arrival arrival, @Nullable Reply redirect) {
     if (isClosed()) {
       return completedFuture(CANCELLED);
     }
-    Supplier<CompletableFuture<Reply>> action =
-        () ->
-            runOrRedirect(command, call).exceptionally(failure -> convertFailure(command, failure));
     Supplier<CompletableFuture<Reply>> task =
-        state.resendsPipelines() ? () -> action.get().thenApply(Reply::withoutTryAgain) : action;
+        () ->
+            redirect != null
+                ? completedFuture(redirect)
+                : command
+                    .action()
+                    .run(call)
+                    .exceptionally(failure -> convertFailure(command, call, failure));
     return command.write()
         ? writeGate.runWrite(call, sequence, arrival, task)
         : writeGate.runRead(call, sequence, arrival, acceptsStaleData(command, call), task);
@@ -235,79 +237,68 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   private boolean acceptsStaleData(Command command, Invocation call) {
     ReadOptions options = ReadCommands.selectReadOptions(command.name(), call);
-    return records.selectReadLevel(call.caller(), options) == ReadLevel.ANY;
+    return records.selectReadLevel(call.caller().policy(), options) == ReadLevel.ANY;
   }
 
-  private boolean readsAnyReplica(Command command, Invocation call) {
-    return !command.write()
-        && records.selectReadLevel(call.caller(), call.readOptions()) == ReadLevel.ANY;
-  }
-
-  private Reply convertFailure(Command command, Throwable failure) {
-    if (!command.write()
-        && LinealException.unwrap(failure) instanceof RefusedException refusal
-        && refusal.getStatus() == Status.DEADLINE_EXCEEDED) {
+  private Reply convertFailure(Command command, Invocation call, Throwable failure) {
+    Reply reply = Errors.toReply(failure);
+    if (command.write() || !(LinealException.unwrap(failure) instanceof RefusedException refusal)) {
+      return reply;
+    }
+    if (call.caller().results().isTooLarge()) {
+      return Errors.toReply(call.caller().results().createSizeRefusal());
+    }
+    if (refusal.getStatus() == Status.DEADLINE_EXCEEDED) {
       recordReadTimeout();
     }
-    return Errors.toReply(failure);
-  }
-
-  private CompletableFuture<Reply> runOrRedirect(Command command, Invocation call) {
-    boolean anyReplica = readsAnyReplica(command, call);
-    Reply redirect =
-        call.keys().isEmpty() || anyReplica ? null : slots.findRedirect(call.getKey().getSlot());
-    return redirect == null ? command.action().run(call) : completedFuture(redirect);
+    // The failure of one key's master must not refuse the later writes to the other keys.
+    boolean concernsAllKeys = call.keys().size() == 1 || refusal.getStatus() == Status.OVERLOADED;
+    return !concernsAllKeys && reply instanceof Reply.Refusal(String text)
+        ? Reply.error(text)
+        : reply;
   }
 
   @Override
   protected void handleReplySent(long sequence, Arrival arrival) {
-    lastSentSequence = sequence;
     writeGate.handleReplySent(sequence, arrival);
-    if (!runningReadSequences.isEmpty() && runningReadSequences.element() == sequence) {
-      runningReadSequences.remove();
-    }
-    Integer keyCount = runningKeyCount == 0 ? null : runningKeyCounts.remove(sequence);
-    if (keyCount != null) {
-      runningKeyCount -= keyCount;
-    }
+    running.handleReplySent(sequence);
   }
 
   @Override
   protected void handleIdle() {
     writeGate.handleIdle();
+    running.endPipeline();
   }
 
   @Override
-  protected boolean mayResendPipeline() {
-    return !state.isMultiplexing();
+  protected boolean hasWrittenInPipeline() {
+    return running.hasWritten();
+  }
+
+  @Override
+  protected boolean isBulk() {
+    return state.isBulk();
   }
 
   @Override
   protected boolean mayStartRequest() {
-    return runningReadSequences.size() < MAX_RUNNING_READ_COUNT
-        && runningKeyCount < MAX_RUNNING_KEY_COUNT;
+    return running.hasRoom();
   }
 
-  /** Keeps commands without arguments, which begin and end transactions. */
   @Override
   protected RedisRequest shedRequest(RedisRequest request) {
-    return request instanceof RedisRequest.Command command && command.words().size() > 1
-        ? SHED_REQUEST
-        : request;
+    return request instanceof RedisRequest.Command && !isLast(request) ? SHED_REQUEST : request;
   }
 
   /** A close would make the client resend its whole pipeline, applied writes included. */
   @Override
   protected RedisRequest refuseRequest(RedisRequest request, String cause) {
-    return switch (request) {
-      case RedisRequest.Rejected rejected when rejected.fatal() || rejected.isRefusal() -> rejected;
-      case RedisRequest.Command command when command.words().size() == 1 ->
-          createOverloadRequest(cause);
-      default -> RedisRequest.Rejected.createRefusal(cause);
-    };
+    return isLast(request)
+            || (request instanceof RedisRequest.Rejected rejected && rejected.isRefusal())
+        ? request
+        : RedisRequest.Rejected.createRefusal(cause);
   }
 
-  /** Later writes may have run, so the refusal of a read invites no retry. */
   @Override
   protected @Nullable Result refuseReply(RedisRequest request, Result result, String cause) {
     Command command =
@@ -316,7 +307,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
             : null;
     return command == null || command.write()
         ? null
-        : new Result(Reply.error("REFUSED " + cause), result.resp3(), result.beginsPipeline());
+        : new Result(Reply.error("REFUSED " + cause), result.resp3());
   }
 
   @Override
@@ -329,26 +320,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected ByteBuf encode(RedisRequest request, Result result) {
-    Reply reply = result.reply();
-    return RespWriter.encodeReply(
-        mayResendAppliedWrite(request, result) ? Reply.withoutTryAgain(reply) : reply,
-        result.resp3());
-  }
-
-  /**
-   * Covers a go-redis client that does not name itself. The other clients of a cluster port rely on
-   * {@code TRYAGAIN}, so only a command name in lower case, as go-redis sends it, counts there.
-   */
-  private boolean mayResendAppliedWrite(RedisRequest request, Result result) {
-    return result.beginsPipeline()
-        && result.reply() instanceof Reply.Refusal refusal
-        && refusal.invitesRetry()
-        && !state.hasLibraryName()
-        && request instanceof RedisRequest.Command(List<byte[]> words)
-        && (slots.isStandalone() || Character.isLowerCase(words.getFirst()[0]))
-        && (decoder.hasIncompleteCommand()
-            || hasUnreadInput()
-            || PipelineResend.mayRepeatWrite(iterateRequests(), commands));
+    ByteBuf encoded = RespWriter.encodeReply(result.reply(), result.resp3());
+    running.recordReply(encoded.readableBytes(), result.reply() instanceof Reply.Refusal);
+    return encoded;
   }
 
   @Override

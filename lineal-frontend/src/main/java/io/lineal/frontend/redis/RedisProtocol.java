@@ -82,13 +82,6 @@ public final class RedisProtocol implements Listener.Protocol {
     pipeline.addLast(
         decoder,
         new RedisHandler(
-            guard,
-            decoder,
-            commands,
-            records,
-            slots,
-            largeCommands,
-            state,
-            pipeline.channel().eventLoop()));
+            guard, commands, records, slots, largeCommands, state, pipeline.channel().eventLoop()));
   }
 }

@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a client's retry from reordering its pipelined writes. If a write is refused and the next
  * write to the same key is accepted, the retry of the first overwrites the second. So a refusal is
- * repeated for every write to its keys that arrives before the refusal has been sent. {@link
- * PendingRetries} covers the writes that arrive later. The refusal of a read counts too, because
- * its retry would see those writes.
+ * repeated for every write to its keys that arrives before the refusal has been sent. The refusal
+ * of a read counts too, because its retry would see those writes.
  *
  * <p>One instance serves one connection. Sequences are those of its commands. Thread-safe.
  */

@@ -19,28 +19,15 @@ interface Reply {
       return text.startsWith("MOVED ");
     }
 
-    boolean invitesRetry() {
-      return !text.startsWith("REFUSED ");
-    }
-
     /** Returns this refusal as an error that no stock client repeats by itself. */
-    Refusal withoutRetry() {
-      String cause =
-          isRedirect() ? "another node leads the slot" : text.substring(text.indexOf(' ') + 1);
-      return new Refusal("REFUSED " + cause);
+    Refusal withoutRedirect() {
+      return isRedirect() ? new Refusal("REFUSED another node leads the slot") : this;
     }
 
     @Override
     public void writeTo(RespWriter writer) {
       writer.writeError(text);
     }
-  }
-
-  /** Returns {@code reply}, or {@code REFUSED} in place of {@code TRYAGAIN}. */
-  static Reply withoutTryAgain(Reply reply) {
-    return reply instanceof Refusal refusal && !refusal.isRedirect()
-        ? refusal.withoutRetry()
-        : reply;
   }
 
   static Reply status(String text) {

@@ -1,6 +1,7 @@
 package io.lineal.frontend.redis;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.lineal.protocol.Limits;
 import io.netty.buffer.ByteBuf;
@@ -34,12 +35,20 @@ final class RespDecoder extends ByteToMessageDecoder {
   private static final Set<String> MULTI_KEY_COMMANDS = Set.of("DEL", "UNLINK", "EXISTS", "MGET");
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final int MAX_HEADER_BYTES = 1 + MAX_LENGTH_DIGITS + 2;
+
+  /**
+   * Beyond the budget, this much of a command without arguments or of an inline one is kept, so
+   * that the bounds of a transaction and the {@code Host} header of HTTP are never skipped.
+   */
+  private static final int MAX_UNCHARGED_BYTES = 512;
+
   private static final int INCOMPLETE = -1;
   private static final short CRLF = '\r' << 8 | '\n';
 
   private final Runnable onInputSkipped;
   private final Runnable onExtraWord;
   private final Supplier<@Nullable String> refusalCauses;
+  private final TransactionGuard transactions = new TransactionGuard();
   private List<byte[]> words = new ArrayList<>();
   private int remainingWordCount;
   private int wordLength = INCOMPLETE;
@@ -48,6 +57,7 @@ final class RespDecoder extends ByteToMessageDecoder {
   private boolean oversized;
   private boolean hasArguments;
   private @Nullable String refusalCause;
+  private boolean skipsLine;
   private boolean failed;
 
   RespDecoder() {
@@ -57,18 +67,13 @@ final class RespDecoder extends ByteToMessageDecoder {
   /**
    * {@code onInputSkipped} runs when the decoder holds nothing of the current command, and {@code
    * onExtraWord} for each word that it holds beyond {@link #MAX_WORD_COUNT}. While {@code
-   * refusalCauses} gives a cause, it skips and refuses commands with arguments.
+   * refusalCauses} gives a cause, it skips and refuses all but the shortest commands.
    */
   RespDecoder(
       Runnable onInputSkipped, Runnable onExtraWord, Supplier<@Nullable String> refusalCauses) {
     this.refusalCauses = refusalCauses;
     this.onExtraWord = onExtraWord;
     this.onInputSkipped = onInputSkipped;
-  }
-
-  /** Returns true if a part of a command has arrived. */
-  boolean hasIncompleteCommand() {
-    return remainingWordCount > 0 || actualReadableBytes() > 0;
   }
 
   /**
@@ -79,19 +84,20 @@ final class RespDecoder extends ByteToMessageDecoder {
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     super.channelRead(context, message);
     String cause = refusalCauses.get();
-    if (cause != null && isAwaitingHeader()) {
-      if (remainingWordCount > 0 && hasArguments) {
-        refusalCause = cause;
-        words.clear();
-      }
-      onInputSkipped.run();
+    if (cause == null) {
+      return;
     }
-  }
-
-  private boolean isAwaitingHeader() {
-    return remainingWordCount > 0
-        ? wordLength == INCOMPLETE
-        : actualReadableBytes() > 0 && isArrayNext(internalBuffer());
+    if (remainingWordCount > 0 && hasArguments) {
+      refusalCause = cause;
+      words.clear();
+    } else if (remainingWordCount == 0 && actualReadableBytes() > MAX_UNCHARGED_BYTES) {
+      refusalCause = cause;
+      skipsLine = true;
+      scannedBytes = 0;
+      internalBuffer().skipBytes(actualReadableBytes());
+      discardSomeReadBytes();
+    }
+    onInputSkipped.run();
   }
 
   private static boolean isArrayNext(ByteBuf input) {
@@ -107,6 +113,8 @@ final class RespDecoder extends ByteToMessageDecoder {
     try {
       if (remainingWordCount > 0) {
         decodeWords(input, output);
+      } else if (skipsLine) {
+        skipLine(input, output);
       } else if (isArrayNext(input)) {
         decodeArrayHeader(input);
       } else {
@@ -151,7 +159,7 @@ final class RespDecoder extends ByteToMessageDecoder {
                 false)
             : refusalCause != null
                 ? RedisRequest.Rejected.createRefusal(refusalCause)
-                : new RedisRequest.Command(words));
+                : transactions.createRequest(words));
     words = new ArrayList<>();
   }
 
@@ -164,7 +172,7 @@ final class RespDecoder extends ByteToMessageDecoder {
       commandBytes += wordLength;
       oversized |= commandBytes > MAX_COMMAND_BYTES;
     }
-    if (refusalCause == null && hasArguments) {
+    if (refusalCause == null && (hasArguments || wordLength > MAX_UNCHARGED_BYTES)) {
       refusalCause = refusalCauses.get();
     }
     boolean skips = oversized || refusalCause != null;
@@ -217,11 +225,26 @@ final class RespDecoder extends ByteToMessageDecoder {
     input.readBytes(line);
     List<byte[]> inlineWords = InlineParser.splitWords(line);
     // A web page can make a browser send HTTP to any port, with commands in the body.
-    if (inlineWords.size() == 3 && new String(inlineWords.get(2), US_ASCII).startsWith("HTTP/")) {
+    if (isHttpLine(inlineWords)) {
       throw new CorruptedFrameException("received an HTTP request on the Redis port");
     }
     if (!inlineWords.isEmpty()) {
-      output.add(new RedisRequest.Command(inlineWords));
+      output.add(transactions.createRequest(inlineWords));
+    }
+  }
+
+  private static boolean isHttpLine(List<byte[]> words) {
+    return (words.size() == 3 && new String(words.get(2), US_ASCII).startsWith("HTTP/"))
+        || (!words.isEmpty() && Invocation.toKeyword(words.getFirst()).equals("HOST:"));
+  }
+
+  private void skipLine(ByteBuf input, List<Object> output) {
+    int length = input.bytesBefore((byte) '\n');
+    skipsLine = length < 0;
+    input.skipBytes(skipsLine ? input.readableBytes() : length + 1);
+    onInputSkipped.run();
+    if (!skipsLine) {
+      output.add(RedisRequest.Rejected.createRefusal(requireNonNull(refusalCause)));
     }
   }
 

@@ -147,7 +147,7 @@ record StringCommands(RecordService records) {
     if (attemptNumber > MAX_EXCHANGE_ATTEMPT_COUNT) {
       return completedFuture(
           new Reply.Refusal(
-              "TRYAGAIN the key changed during each of "
+              "REFUSED the key changed during each of "
                   + MAX_EXCHANGE_ATTEMPT_COUNT
                   + " attempts"));
     }

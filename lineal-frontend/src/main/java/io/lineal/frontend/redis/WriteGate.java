@@ -10,19 +10,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which writes of one connection run, and which refusals may invite a retry. Stock clients
- * repeat {@code TRYAGAIN} and {@code MOVED} by themselves, and pass {@code REFUSED} to the
- * application. The commands on one key must pass one at a time.
+ * Decides which commands of one connection run behind a refusal. Stock clients repeat {@code MOVED}
+ * by themselves, and pass {@code REFUSED} to the application. The commands on one key must pass one
+ * at a time.
  */
 final class WriteGate {
   /** After a longer wait, the client may have sent later writes to the successor of this node. */
   private static final long MAX_RETRY_AGE_NANOS = Limits.DEFAULT_TIMEOUT.toNanos() / 2;
 
-  private static final Reply.Refusal OVERTAKEN =
-      new Reply.Refusal("REFUSED a later write to the key has run since this command got TRYAGAIN");
-
   private final RefusedWrites refusedWrites = new RefusedWrites();
-  private final PendingRetries pendingRetries = new PendingRetries();
 
   /** The last shed command whose reply is unsent, or 0. Confined to the event loop. */
   private long unsentShedSequence;
@@ -47,13 +43,9 @@ final class WriteGate {
   /** Returns the reply to {@code call}. The result of {@code write} must not fail. */
   CompletableFuture<Reply> runWrite(
       Invocation call, long sequence, Arrival arrival, Supplier<CompletableFuture<Reply>> write) {
-    if (!pendingRetries.tryStartWrite(call.keys(), call.words(), arrival)) {
-      refusedWrites.add(sequence, call.keys(), OVERTAKEN);
-      return completedFuture(OVERTAKEN);
-    }
     Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, call.keys(), arrival);
     if (repeated != null) {
-      return completedFuture(selectReply(call, sequence, arrival, repeated));
+      return completedFuture(selectReply(sequence, arrival, repeated));
     }
     return write
         .get()
@@ -61,17 +53,15 @@ final class WriteGate {
             reply -> {
               if (reply instanceof Reply.Refusal refusal) {
                 refusedWrites.add(sequence, call.keys(), refusal);
-                return selectReply(call, sequence, arrival, refusal);
+                return selectReply(sequence, arrival, refusal);
               }
-              pendingRetries.recordAcceptedWrite(
-                  call.keys(), call.words(), arrival.earliestNanos());
               return reply;
             });
   }
 
   /**
    * Returns the reply to a read. It must neither pass the retry of an earlier write, unless it
-   * {@code acceptsStaleData}, nor be passed by a later write while its own retry is to come.
+   * {@code acceptsStaleData}, nor, if it is refused, let a later write replace what it has missed.
    */
   CompletableFuture<Reply> runRead(
       Invocation call,
@@ -85,7 +75,6 @@ final class WriteGate {
         .thenApply(
             reply -> {
               if (reply instanceof Reply.Refusal refusal
-                  && refusal.invitesRetry()
                   && !call.keys().isEmpty()
                   && refusedWrites.repeatRefusal(sequence, call.keys(), arrival) == null) {
                 refusedWrites.add(sequence, call.keys(), refusal);
@@ -106,19 +95,12 @@ final class WriteGate {
     refusedWrites.clear();
   }
 
-  private Reply selectReply(
-      Invocation call, long sequence, Arrival arrival, Reply.Refusal refusal) {
-    long nowNanos = DeadlineClock.SYSTEM.getNanos();
-    long arrivalNanos = arrival.earliestNanos();
-    boolean invitesRetry =
-        refusal.invitesRetry()
-            && nowNanos - arrivalNanos < MAX_RETRY_AGE_NANOS
-            && !pendingRetries.hasOtherRetry(call.keys(), call.words(), arrivalNanos)
-            && (refusal.isRedirect()
-                || pendingRetries.tryAddRetry(call.keys(), call.words(), arrivalNanos, nowNanos));
-    if (invitesRetry) {
-      refusedWrites.expectRetry(sequence);
+  private Reply selectReply(long sequence, Arrival arrival, Reply.Refusal refusal) {
+    long ageNanos = DeadlineClock.SYSTEM.getNanos() - arrival.earliestNanos();
+    if (!refusal.isRedirect() || ageNanos >= MAX_RETRY_AGE_NANOS) {
+      return refusal.withoutRedirect();
     }
-    return invitesRetry ? refusal : refusal.withoutRetry();
+    refusedWrites.expectRetry(sequence);
+    return refusal;
   }
 }

@@ -23,6 +23,7 @@ import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
+import io.lineal.security.AccessPolicy;
 import io.lineal.security.KeyScope;
 import io.lineal.security.Right;
 import java.time.Duration;
@@ -72,8 +73,8 @@ public final class RecordService {
   }
 
   /** Returns the level at which {@link #read} reads without a session. */
-  public ReadLevel selectReadLevel(Caller caller, ReadOptions options) {
-    return getConsistency(caller).selectReadLevel(options.level());
+  public ReadLevel selectReadLevel(AccessPolicy policy, ReadOptions options) {
+    return getConsistency(policy).selectReadLevel(options.level());
   }
 
   /**
@@ -82,7 +83,7 @@ public final class RecordService {
    */
   private CompletableFuture<VersionedRecord> startRead(
       Caller caller, Key key, ReadOptions options, long nowNanos) {
-    ReadLevel level = selectReadLevel(caller, options);
+    ReadLevel level = selectReadLevel(caller.policy(), options);
     SharedRead shared = caller.sharedRead();
     return shared == null
         ? LocalRead.start(node, key, options, level, nowNanos)
@@ -121,8 +122,8 @@ public final class RecordService {
         });
   }
 
-  private ConsistencyRules getConsistency(Caller caller) {
-    return caller.policy().getConsistency(node.config().settings().consistency());
+  private ConsistencyRules getConsistency(AccessPolicy policy) {
+    return policy.getConsistency(node.config().settings().consistency());
   }
 
   /**
@@ -148,7 +149,7 @@ public final class RecordService {
 
   /** Returns how many sites must have {@code write} before it is acknowledged. */
   public int selectSiteCount(Caller caller, Write write) {
-    return getConsistency(caller).selectSiteCount(write.getSiteCount());
+    return getConsistency(caller.policy()).selectSiteCount(write.getSiteCount());
   }
 
   /** Returns the end of a timeout that began at {@code startNanos}, on the deadline clock. */

@@ -185,6 +185,7 @@ final class ConnectionLimitsTest {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
       socket.send("PING\n".repeat(1000));
+      socket.shutdownOutput();
       assertThat(socket.readToEnd()).containsSubsequence("+PONG", "-REFUSED connection buffers");
     }
   }
@@ -227,9 +228,6 @@ final class ConnectionLimitsTest {
 
   /** The pause makes the first read exceed the connection's 32 KiB. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 280: a command without arguments ends a connection while the buffers are full",
-      withExceptions = AssertionError.class)
   void answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed() throws Exception {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
@@ -246,18 +244,29 @@ final class ConnectionLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 280: an incomplete inline command ends a connection while the buffers are full",
-      withExceptions = AssertionError.class)
   void answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed() throws IOException {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
       socket.send("ECHO " + "x".repeat(40_000));
-      String firstReply = socket.readReply();
+      getBufferedBytes(node); // During this round trip, the node reads the incomplete line.
       socket.send("\r\nPING\r\n");
       socket.shutdownOutput();
 
-      assertThat(firstReply + socket.readToEnd()).contains("+PONG");
+      assertThat(socket.readToEnd()).startsWith("-REFUSED").endsWith("+PONG\r\n").hasLineCount(2);
+    }
+  }
+
+  /** The {@code MULTI} arrives while the budget is used, and the write once it is free. */
+  @Test
+  void runsNoCommandOfATransactionWhoseStartWasRefused() throws IOException {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send("PING\n".repeat(300) + "MULTI\n");
+      socket.readReplies(301);
+
+      assertThat(socket.call("INCR a")).startsWith("-ERR transactions");
+      assertThat(socket.call("EXEC")).startsWith("-ERR transactions");
+      assertThat(socket.call("INCR a")).isEqualTo(":1");
     }
   }
 
@@ -297,7 +306,7 @@ final class ConnectionLimitsTest {
       node.getSite().update("b", Map.of("f", "x".repeat(400_000)));
 
       assertThat(redis.call("EXISTS b b")).isEqualTo(":2");
-      assertThat(redis.call("EXISTS b b b")).startsWith("-TRYAGAIN connection buffers exceed");
+      assertThat(redis.call("EXISTS b b b")).startsWith("-ERR the results of one request exceed");
       String body = "{\"keys\":[\"b\",\"b\",\"b\"]}";
       http.send(
           "POST /v1/multi-get HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);

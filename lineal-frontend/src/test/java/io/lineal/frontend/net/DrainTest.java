@@ -106,16 +106,12 @@ final class DrainTest {
 
   /** The end of the other connection shows that the grace period is over. */
   @Test
-  void answersTheWholePipelineThatItInterruptsUnlessItsClientMultiplexes() throws Exception {
+  void answersTheWholePipelineThatItInterrupts() throws Exception {
     try (TestNode node = new TestNode();
         TestSocket socket = new TestSocket(node.getConfig(0).respPort());
-        TestSocket multiplexed = new TestSocket(node.getConfig(0).respPort());
         TestSocket other = new TestSocket(node.getConfig(0).respPort());
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       other.send("PI");
-      CompletableFuture<Boolean> multiplexedGate = node.getSite().holdNextWrite();
-      multiplexed.send("CLIENT SETINFO LIB-NAME ioredis\r\nINCR m\r\n" + "PING\r\n".repeat(1500));
-      await().until(() -> multiplexedGate.getNumberOfDependents() > 0);
       CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
       socket.send("INCR k\r\n" + "PING\r\n".repeat(1500));
       await().until(() -> gate.getNumberOfDependents() > 0);
@@ -124,10 +120,11 @@ final class DrainTest {
         assertThat(other.readToEnd()).isEmpty();
         node.pauseEventLoops(Duration.ZERO, () -> true);
         gate.complete(true);
-        multiplexedGate.complete(true);
 
-        assertThat(socket.readToEnd().lines()).hasSize(1501).startsWith(":1");
-        assertThat(multiplexed.readToEnd()).doesNotContain("REFUSED");
+        assertThat(socket.readToEnd().lines())
+            .hasSize(1501)
+            .startsWith(":1")
+            .containsOnly(":1", "+PONG");
       } finally {
         drain.cancel(true);
       }

@@ -33,13 +33,16 @@ final class ReadAheadTest {
     runStallTimer(output::remove);
     assertThat(readAhead.shouldShedRequest()).isFalse();
 
+    runStallTimer(() -> output.removeBytes(1000));
+    assertThat(readAhead.shouldShedRequest()).isFalse();
+
     runStallTimer(() -> {});
     assertThat(readAhead.shouldShedRequest()).isTrue();
     channel.finishAndReleaseAll();
   }
 
   private void runStallTimer(Runnable clientAction) {
-    readAhead.updateState(channel, /* hasWaitingRequests= */ true, () -> {});
+    readAhead.updateState(channel, /* hasWaitingRequests= */ true, /* isBulk= */ false, () -> {});
     clientAction.run();
     channel.advanceTimeBy(Limits.DEFAULT_TIMEOUT.toNanos(), NANOSECONDS);
     channel.runScheduledPendingTasks();

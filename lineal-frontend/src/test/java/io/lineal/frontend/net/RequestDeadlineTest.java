@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,16 +196,55 @@ final class RequestDeadlineTest {
     assertThat(redis.call("HSET r x 2")).isEqualTo(":0");
   }
 
+  /** A client whose timeout covers the pipeline would send the write again. */
   @Test
-  void readThatWaitedBehindWritesIsServed() throws Exception {
+  void endsTheReadsOfAPipelineWithAWriteByTheirArrival() throws Exception {
+    List<String> replies = delayPipelineOfReads("INCR r\r\n");
+
+    assertThat(replies.getFirst()).isEqualTo(":1");
+    assertThat(replies.getLast()).startsWith("-REFUSED the timeout expired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CLIENT SETNAME load:bulk\r\nINCR r\r\n"})
+  void servesLateReadsIfThePipelineHasNoWriteOrIsABulkLoad(String prefix) throws Exception {
+    assertThat(redis.call("INCR earlier")).isEqualTo(":1");
+
+    assertThat(delayPipelineOfReads(prefix)).noneMatch(reply -> reply.startsWith("-"));
+  }
+
+  /** The first reads fill the window for longer than a timeout. */
+  private List<String> delayPipelineOfReads(String prefix) throws Exception {
+    CompletableFuture<Boolean> gate = node.getSite().holdReads();
+    String pipeline =
+        IntStream.range(0, 200)
+            .mapToObj(index -> "GET k" + index + "\r\n")
+            .collect(joining("", prefix, ""));
+    redis.send(pipeline);
+    await().until(() -> node.getSite().getReadCount() > 0);
+    Thread.sleep(LONG_DELAY);
+    gate.complete(true);
+    return redis.readReplies((int) pipeline.lines().count());
+  }
+
+  @Test
+  void runsTheLateWritesOfABulkLoad() throws Exception {
     CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
-    redis.send("HSET r x 1\r\nHSET r x 2\r\nHGET r x\r\n");
+    redis.send("CLIENT SETNAME load:bulk\r\nHSET r x 1\r\nHSET r x 2\r\n");
+    await().until(() -> gate.getNumberOfDependents() > 0);
     Thread.sleep(LONG_DELAY);
     gate.complete(true);
 
-    assertThat(redis.readReply()).isEqualTo(":1");
-    assertThat(redis.readReply()).startsWith("-REFUSED");
-    assertThat(redis.readReply()).isEqualTo("1");
+    assertThat(redis.readReplies(3)).containsExactly("+OK", ":1", ":0");
+  }
+
+  /** Jedis resends a command after exactly 2 s. */
+  @Test
+  void leavesAMarginForTheReplyWithinTwoSeconds() throws IOException {
+    redis.call("GET r");
+
+    assertThat(node.getSite().getLastReadOptions().timeout())
+        .isLessThanOrEqualTo(Duration.ofMillis(1800));
   }
 
   /** Each would take a round trip to the master site, and a write behind them would expire. */
@@ -268,7 +309,7 @@ final class RequestDeadlineTest {
   private long countRefusals(int replyCount) {
     try {
       return redis.readReplies(replyCount).stream()
-          .filter(reply -> reply.startsWith("-TRYAGAIN"))
+          .filter(reply -> reply.startsWith("-REFUSED"))
           .count();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

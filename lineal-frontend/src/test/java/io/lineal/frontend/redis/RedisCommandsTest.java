@@ -143,7 +143,7 @@ final class RedisCommandsTest {
         RECORD.SET a IFVERSION 0 FIELDS x 2          => -MISMATCH 1
         record.set a fields FIELDS 2                 => :2
         RECORD.GET a ATLEAST 2                       => [:2 [FIELDS 2 x 1]]
-        RECORD.GET a ATLEAST 3                       => -TRYAGAIN
+        RECORD.GET a ATLEAST 3                       => -REFUSED
         RECORD.GET a NEWEST                          => -ERR syntax error
         RECORD.SET a SITES 3 FIELDS x 1              => -ERR SITES is 3; expected 1 to 2
         RECORD.SET a IFVERSION -1 FIELDS x 1         => -ERR version is -1
@@ -221,7 +221,7 @@ final class RedisCommandsTest {
             + "HSET a password new\r\nHSET b x 1\r\n");
     List<String> replies = socket.readReplies(303);
     assertThat(List.of(replies.getFirst(), replies.get(301)))
-        .allMatch(reply -> reply.matches("-(TRYAGAIN|REFUSED) the storage node is overloaded"));
+        .allMatch(reply -> reply.matches("-REFUSED the storage node is overloaded"));
     assertThat(replies.getLast()).isEqualTo(":1");
     assertThat(socket.call("HSET a password old")).isEqualTo(":1");
   }

@@ -32,8 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class RedisIdentityTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -139,24 +137,6 @@ final class RedisIdentityTest {
           assertThat(service.call("PING")).isEqualTo("+PONG");
         }
       }
-    }
-  }
-
-  /** The first command is a read that is refused. */
-  @ParameterizedTest
-  @CsvSource({
-    "INCR b|, -REFUSED",
-    "GET b|IN, -REFUSED",
-    "GET b|, -TRYAGAIN",
-    "DEL a b|INCR b|, -TRYAGAIN"
-  })
-  void standalonePortInvitesNoResendOfAPipelineWithAWriteThatRuns(String rest, String expectedError)
-      throws IOException {
-    try (Listener listener = new Listener(ConnectionLimits.DEFAULT, null);
-        TestSocket socket = new TestSocket(bindRedisPort(listener, node.getClusterConfig()))) {
-      socket.send("RECORD.GET a ATLEAST 9\r\n" + rest.replace("|", "\r\n"));
-
-      assertThat(socket.readReply()).startsWith(expectedError);
     }
   }
 

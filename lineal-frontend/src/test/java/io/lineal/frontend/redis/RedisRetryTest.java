@@ -9,7 +9,6 @@ import io.lineal.frontend.TestSocket;
 import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,18 +17,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that repeats refused writes must not reorder the writes to a key. */
 final class RedisRetryTest {
-  private static final String REFUSAL = "-(TRYAGAIN|REFUSED) .*unreachable";
+  private static final String REFUSAL = "-REFUSED .*unreachable";
 
   @AutoClose private final TestNode node = new TestNode();
   @AutoClose private final TestSocket socket = new TestSocket(node.getConfig(0).respPort());
 
   RedisRetryTest() throws IOException {}
 
-  /** Loads the classes, because a write that takes over a second gets no {@code TRYAGAIN}. */
+  /** Loads the classes, because a write that takes over a second gets no {@code MOVED}. */
   @BeforeEach
   void runFirstWrite() {
     await().until(() -> socket.call("HSET first x 1").startsWith(":"));
@@ -39,25 +39,37 @@ final class RedisRetryTest {
     node.getSite().failNextWrite(new RefusedException(Status.UNREACHABLE));
   }
 
-  @Test
-  void refusesARetryThatALaterWriteHasOvertaken() throws IOException {
+  /** Stock clients repeat {@code TRYAGAIN} behind later writes, or with their whole pipeline. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "go-redis(,go1.25)", "ioredis", "redis-rs"})
+  void invitesNoClientToRetry(String libraryName) throws IOException {
+    if (!libraryName.isEmpty()) {
+      assertThat(socket.call("CLIENT SETINFO LIB-NAME " + libraryName)).isEqualTo("+OK");
+    }
     refuseNextWrite();
-    assertThat(socket.call("HSET a x old")).startsWith("-TRYAGAIN");
-    assertThat(socket.call("HSET a x new")).isEqualTo(":1");
+    assertThat(socket.call("HSET a x 1")).matches(REFUSAL);
+    assertThat(socket.call("record.get a atleast 9")).startsWith("-REFUSED");
 
-    assertThat(socket.call("HSET a x old")).startsWith("-REFUSED a later write");
-    assertThat(socket.call("HGET a x")).isEqualTo("new");
-    await().until(() -> socket.call("HSET a x old").equals(":0"));
+    socket.send("RECORD.GET a ATLEAST 9\r\nincr b\r\nRECORD.GET c ATLEAST 9\r\n");
+
+    assertThat(socket.readReplies(3))
+        .map(reply -> reply.split(" ", -1)[0])
+        .containsExactly("-REFUSED", ":1", "-REFUSED");
   }
 
+  /** redis-rs would send the whole pipeline to the new leader. */
   @Test
-  void refusesThePipelinedWritesBehindAnOvertakenRetry() throws IOException {
-    refuseNextWrite();
-    assertThat(socket.call("HSET a x old")).startsWith("-TRYAGAIN");
-    assertThat(socket.call("HSET a x new")).isEqualTo(":1");
-    socket.send("HSET a x old\r\nHSET a y 1\r\n");
+  void forwardsTheCommandsBehindAWriteWhoseSlotHasMoved() throws IOException {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    socket.send("INCR {a}1\r\nGET {a}1\r\n");
+    await().until(() -> gate.getNumberOfDependents() > 0);
+    node.setLeader(1, 1);
+    socket.send("INCR {a}2\r\n");
+    await().until(() -> node.getSite().get("{a}2").isPresent());
+    gate.complete(true);
 
-    assertThat(socket.readReplies(2)).allMatch(reply -> reply.startsWith("-REFUSED a later write"));
+    assertThat(socket.readReplies(3)).containsExactly(":1", "1", ":1");
+    assertThat(socket.call("GET {a}1")).startsWith("-MOVED");
   }
 
   /**
@@ -100,41 +112,6 @@ final class RedisRetryTest {
     }
   }
 
-  @Test
-  void acceptsARetryThatNoWriteToItsKeyHasOvertaken() throws IOException {
-    for (int index = 0; index < 3; index++) {
-      refuseNextWrite();
-      assertThat(socket.call("INCR a")).startsWith("-TRYAGAIN");
-    }
-    assertThat(socket.call("INCR b")).isEqualTo(":1");
-
-    assertThat(socket.call("INCR a")).isEqualTo(":1");
-    assertThat(socket.call("INCR a")).isEqualTo(":2");
-  }
-
-  @Test
-  void invitesOnlyOneWriteToAKeyToRetry() throws IOException {
-    refuseNextWrite();
-    assertThat(socket.call("HSET a x 1")).startsWith("-TRYAGAIN");
-    refuseNextWrite();
-    assertThat(socket.call("HSET a x 2")).startsWith("-REFUSED");
-    node.setLeader(1, 1);
-    assertThat(socket.call("HSET a x 3")).startsWith("-REFUSED");
-  }
-
-  @Test
-  void invitesNoRetryThatItCannotRemember() throws IOException {
-    List<String> replies = new ArrayList<>();
-    for (int index = 0; index <= PendingRetries.MAX_KEY_COUNT; index++) {
-      refuseNextWrite();
-      replies.add(socket.call("INCR k" + index));
-    }
-
-    assertThat(replies)
-        .allMatch(reply -> reply.matches(REFUSAL))
-        .anyMatch(reply -> reply.startsWith("-REFUSED"));
-  }
-
   /**
    * Nothing tells the resend from a new command: journal/bugs/087-redis-resend-and-incr-on-hash.md.
    */
@@ -156,15 +133,11 @@ final class RedisRetryTest {
     node.getSite().update("a", Map.of("x", "1"));
     socket.send("RECORD.GET a ATLEAST 9\r\nDEL a\r\n");
 
-    assertThat(socket.readReplies(2)).allMatch(reply -> reply.matches("-(TRYAGAIN|REFUSED) .*"));
+    assertThat(socket.readReplies(2)).allMatch(reply -> reply.startsWith("-REFUSED"));
     assertThat(node.getSite().get("a").isPresent()).isTrue();
   }
 
-  /** journal/bugs/346-refused-mget-refuses-local-write.md has the attempt that was dropped. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 346: a refused MGET refuses the pipelined writes to its reachable keys",
-      withExceptions = AssertionError.class)
   void runsTheWriteToALocalKeyBehindAnMgetThatARemoteKeyFails() throws IOException {
     node.getSite().cutMasterOf("{u}remote");
     socket.send("MGET {u}local {u}remote\r\nSET {u}local 1\r\n");
@@ -172,90 +145,47 @@ final class RedisRetryTest {
     assertThat(socket.readReplies(2).getLast()).isEqualTo("+OK");
   }
 
-  /** The level that the command names counts, and not that of the connection. */
+  /**
+   * The level that the command names counts, and not that of the connection. The slot returns while
+   * the redirect of the write is unsent.
+   */
   @ParameterizedTest
   @CsvSource({
-    "CLIENT SETNAME x:any, MONOTONIC, true",
-    "CLIENT SETNAME x:any, LATEST, true",
-    "CLIENT SETNAME x:any, '', false",
-    "READWRITE, ANY, false"
+    "x:any, MONOTONIC, true",
+    "x:any, LATEST, true",
+    "x:any, '', false",
+    "x, '', true",
+    "x, ANY, false"
   })
-  void refusesARecordGetBehindAWriteThatWillBeRetriedUnlessItsLevelIsAny(
-      String mode, String level, boolean isRefused) throws IOException {
-    assertThat(socket.call(mode)).isEqualTo("+OK");
+  void redirectsAReadBehindARedirectedWriteUnlessItsLevelIsAny(
+      String clientName, String level, boolean isRedirected) throws IOException {
+    assertThat(socket.call("CLIENT SETNAME " + clientName)).isEqualTo("+OK");
 
+    // After a stall of the machine the write gets REFUSED, and the read may run.
     List<String> replies =
         await()
+            .atMost(Duration.ofMinutes(1))
             .until(
-                () -> {
-                  refuseNextWrite();
-                  socket.send("HSET a x 1\r\nRECORD.GET a " + level + "\r\n");
-                  return socket.readReplies(2);
-                },
-                candidate -> candidate.getFirst().startsWith("-TRYAGAIN"));
+                () -> sendBehindRedirectedWrite("RECORD.GET a " + level),
+                candidate -> candidate.getFirst().startsWith("-MOVED"));
 
-    assertThat(replies.getLast().startsWith("-")).as("%s", replies).isEqualTo(isRefused);
+    assertThat(replies.getLast().startsWith("-MOVED")).as("%s", replies).isEqualTo(isRedirected);
   }
 
-  /** After a stall of the machine the write gets {@code REFUSED}, and the read may run. */
-  @Test
-  void refusesTheReadBehindAWriteThatWillBeRetried() {
-    List<String> replies =
-        await()
-            .until(
-                () -> {
-                  refuseNextWrite();
-                  socket.send("HSET a x 1\r\nHGET a x\r\nHGET b x\r\n");
-                  return socket.readReplies(3);
-                },
-                candidate -> candidate.getFirst().startsWith("-TRYAGAIN"));
-
-    assertThat(replies.subList(1, 3)).containsExactly(replies.getFirst(), "$-1");
-  }
-
-  @Test
-  void invitesNoRetryOfAClientThatResendsWholePipelines() throws IOException {
-    assertThat(socket.call("CLIENT SETINFO LIB-NAME go-redis(,go1.25)")).isEqualTo("+OK");
-    refuseNextWrite();
-
-    assertThat(socket.call("HSET a x 1")).startsWith("-REFUSED");
-    assertThat(socket.call("RECORD.GET a ATLEAST 9")).startsWith("-REFUSED");
-  }
-
-  @Test
-  void invitesNoResendOfALowerCasePipelineOfAnUnnamedClient() throws IOException {
-    String pipeline = "record.get a atleast 9\r\nincr b\r\n";
-    socket.send(pipeline);
-    assertThat(socket.readReplies(2).getFirst()).startsWith("-REFUSED");
-
-    assertThat(socket.call("CLIENT SETINFO LIB-NAME ioredis")).isEqualTo("+OK");
-    socket.send(pipeline);
-    assertThat(socket.readReplies(2).getFirst()).startsWith("-TRYAGAIN");
-  }
-
-  /** go-redis would send the pipeline again after {@code TRYAGAIN}, with its applied write. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 277: an unnamed go-redis is missed if its first command is in upper case",
-      withExceptions = AssertionError.class)
-  void invitesNoResendOfAPipelineThatBeginsInUpperCase() throws IOException {
-    socket.send("RECORD.GET a ATLEAST 9\r\nincr b\r\n");
-
-    assertThat(socket.readReplies(2).getFirst()).doesNotStartWith("-TRYAGAIN");
-  }
-
-  /** The test stands in for a network that delays the write until the read has its reply. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 277: an unnamed go-redis is missed if the first part of its pipeline only reads",
-      withExceptions = AssertionError.class)
-  void invitesNoResendOfAPipelineThatArrivesInParts() throws IOException {
-    try (TestSocket unnamed = new TestSocket(node.getConfig(0).respPort())) {
-      String firstReply = unnamed.call("record.get a atleast 9");
-      unnamed.call("incr b");
-
-      assertThat(firstReply).doesNotStartWith("-TRYAGAIN");
-    }
+  /** Returns the replies to the write and to {@code command}. Key b has partition 0. */
+  private List<String> sendBehindRedirectedWrite(String command) throws IOException {
+    node.setLeader(1, 1);
+    CompletableFuture<Boolean> first = node.getSite().holdNextWrite();
+    CompletableFuture<Boolean> second = node.getSite().holdNextWrite();
+    CompletableFuture<Boolean> third = node.getSite().holdNextWrite();
+    socket.send("INCR {b}1\r\nHSET a x 1\r\nINCR {b}2\r\n");
+    await().until(() -> second.getNumberOfDependents() > 0);
+    node.setLeader(1, 0);
+    socket.send(command + "\r\nINCR {b}3\r\n");
+    await().until(() -> third.getNumberOfDependents() > 0);
+    List.of(first, second, third).forEach(gate -> gate.complete(true));
+    List<String> replies = socket.readReplies(5);
+    return List.of(replies.get(1), replies.get(3));
   }
 
   @Test
