@@ -3,6 +3,7 @@ package io.lineal.queue;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
+import io.lineal.queue.ledger.FenceCheck;
 import io.lineal.queue.ledger.QuorumWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,9 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   /** Confined to the loop of the client, which need not be the owner thread. */
   private @Nullable QuorumWriter quorumWriter;
+
+  /** Confined like {@link #quorumWriter}. Its connections are opened by the first check. */
+  private @Nullable FenceCheck fenceCheck;
 
   private PartitionLog.@Nullable Listener listener;
   private long committedPosition;
@@ -127,6 +131,30 @@ final class LedgerWriter implements PartitionLog.Writer {
                 client -> client.repeatLastEntry(Objects.requireNonNull(quorumWriter), ensemble))
             .whenComplete(
                 (_, failure) -> owner.execute(() -> reportConfirmation(onConfirmed, failure)));
+  }
+
+  @Override
+  public void checkFence(Runnable onNotFenced) {
+    if (failed || closed) {
+      return;
+    }
+    long ledgerId = ledgers.getLastLedgerId(chain);
+    Ensemble ensemble = chain.ensemble();
+    Runnable relay = () -> owner.execute(() -> reportConfirmation(onNotFenced, null));
+    ledgers.getClient().dispatch(_ -> getFenceCheck(ledgerId, ensemble).addWaiter(relay));
+  }
+
+  private FenceCheck getFenceCheck(long ledgerId, Ensemble ensemble) {
+    if (fenceCheck == null) {
+      Consumer<IOException> onFailure =
+          cause -> owner.execute(() -> reportFailure(Objects.requireNonNull(listener), cause));
+      fenceCheck =
+          ledgers
+              .getClient()
+              .getFenceChecker()
+              .createCheck(ledgerId, ensemble.bookieIds(), onFailure);
+    }
+    return fenceCheck;
   }
 
   private void reportConfirmation(Runnable onConfirmed, @Nullable Throwable failure) {
@@ -231,6 +259,9 @@ final class LedgerWriter implements PartitionLog.Writer {
             _ -> {
               if (quorumWriter != null) {
                 quorumWriter.close();
+              }
+              if (fenceCheck != null) {
+                fenceCheck.close();
               }
             });
   }

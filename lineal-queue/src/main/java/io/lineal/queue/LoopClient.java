@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.net.HostResolver;
+import io.lineal.queue.ledger.FenceChecker;
 import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.NodeTls;
@@ -14,11 +15,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link LedgerClient} on an event loop, which any thread may use. */
+/** A {@link LedgerClient} and a {@link FenceChecker} on an event loop, which any thread may use. */
 final class LoopClient {
   private final EventLoop loop;
   private final OwnerThread loopThread;
   private final LedgerClient client;
+  private final FenceChecker fenceChecker;
 
   /** Starts to connect to the members of the queue of {@code site}. */
   LoopClient(
@@ -37,6 +39,7 @@ final class LoopClient {
                 membership.get().listAddresses().stream()
                     .map(QueueNodeAddress::getBookieId)
                     .toList());
+    fenceChecker = new FenceChecker(new SocketNetwork(loop, resolver, tls), site::createHello);
     loopThread.execute(client::start);
   }
 
@@ -59,6 +62,19 @@ final class LoopClient {
     } else {
       loopThread.execute(() -> action.accept(client));
     }
+  }
+
+  /** Only an action of {@link #dispatch} may use the result. */
+  FenceChecker getFenceChecker() {
+    return fenceChecker;
+  }
+
+  void close() {
+    dispatch(
+        _ -> {
+          client.close();
+          fenceChecker.close();
+        });
   }
 
   /** The result never completes if the loop has stopped. */

@@ -302,7 +302,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   public void close() {
     committedPositions.close();
     metadata.close();
-    clients.values().forEach(client -> client.dispatch(LedgerClient::close));
+    clients.values().forEach(LoopClient::close);
     Channels.stopLoop(ownLoop);
   }
 }

@@ -479,6 +479,20 @@ final class DiskFaultTest {
     assertThat(probeTail()).isGreaterThan(tail);
   }
 
+  @Test
+  void fenceCheckAdvancesTheTail() {
+    BlockingWriter writer = site.open(client, 0);
+    ENTRIES.commit(writer, 1);
+    site.awaitRepair();
+    long tail = probeTail();
+    AtomicBoolean confirmed = new AtomicBoolean();
+
+    writer.getWriter().checkFence(() -> confirmed.set(true));
+    site.getOwner().runUntil(confirmed::get);
+
+    assertThat(probeTail()).isGreaterThan(tail);
+  }
+
   private long probeTail() {
     CompletableFuture<Long> tail = new CompletableFuture<>();
     client.getLog(0, site.getOwner()).probeTail(tail::complete);

@@ -80,6 +80,25 @@ public abstract class PartitionLogContract {
   }
 
   @Test
+  void confirmsFenceChecksInOrderUntilItIsFenced() {
+    BlockingWriter writer = openLog(0);
+    writer.commit("a");
+    List<Integer> confirmations = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      int number = index;
+      writer.getWriter().checkFence(() -> confirmations.add(number));
+    }
+    assertThat(confirmations).isEmpty();
+    getDriver().runUntil(() -> confirmations.size() == 3);
+    openLog(1);
+
+    writer.getWriter().checkFence(() -> confirmations.add(3));
+    getDriver().runUntil(() -> writer.getFailure() != null || confirmations.size() > 3);
+
+    assertThat(confirmations).containsExactly(0, 1, 2);
+  }
+
+  @Test
   void recoversWhatAWriterCommitsDuringATakeover() {
     for (int round = 0; round < 20; round++) {
       BlockingWriter previous = openLog(0);

@@ -84,8 +84,8 @@ public interface PartitionLog {
     /**
      * Runs {@code onNotFenced} once it is proved that no later writer had finished opening at this
      * call, or else fails the writer. It waits for no disk and no append, so it does not prove that
-     * the log accepts entries. Callbacks run in the order of the calls, never inside one. Only at
-     * {@code FormatLevel.CURRENT}: earlier queue nodes do not know the request.
+     * the log accepts entries. Callbacks run in the order of the calls, never inside one. It needs
+     * an entry that this writer has appended, and {@code FormatLevel.CURRENT}.
      */
     default void checkFence(Runnable onNotFenced) {
       confirmEpoch(onNotFenced);

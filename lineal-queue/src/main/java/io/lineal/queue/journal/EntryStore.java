@@ -30,6 +30,12 @@ public interface EntryStore {
   CompletableFuture<@Nullable Void> submitFence(long ledgerId) throws IOException;
 
   /**
+   * Answers from memory, and never blocks. It sees every fence whose {@link #submitFence} has
+   * returned, also in an earlier run.
+   */
+  FenceVerdict checkFence(long ledgerId, long round);
+
+  /**
    * Returns an entry, or null if this node never stored it. Recovery counts null as a vote to end
    * the ledger, so a trimmed or corrupt entry is an exception instead (F5).
    */
@@ -44,7 +50,7 @@ public interface EntryStore {
    */
   EntryAddress getLastEntry(int partition);
 
-  /** Returns the entries of {@code partition} that were acknowledged again since its last fence. */
+  /** H4: returns a number that grows when the writer repeats an entry or checks its fence. */
   default long getRepeatCount(int partition) {
     return 0;
   }

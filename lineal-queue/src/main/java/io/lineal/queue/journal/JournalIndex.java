@@ -61,6 +61,10 @@ final class JournalIndex {
     return ledger == null ? Locations.ABSENT : ledger.getLocation(address.entryId());
   }
 
+  synchronized List<Long> getLedgerIds() {
+    return List.copyOf(ledgers.keySet());
+  }
+
   synchronized long getLastEntryId(long ledgerId) {
     LedgerIndex ledger = ledgers.get(ledgerId);
     return ledger == null ? -1 : ledger.getLastEntryId();

@@ -14,7 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,10 +54,13 @@ public final class LedgerStore implements EntryStore, Closeable {
   private final JournalWriter writer;
   private final List<Thread> threads = new ArrayList<>();
 
-  /** Includes fences that are not yet durable. Its lock orders adds and fences in the journal. */
-  private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
+  private final Map<Integer, FenceState> fenceStateByPartition = new ConcurrentHashMap<>();
 
-  private final Map<Integer, Long> repeatCountByPartition = new ConcurrentHashMap<>();
+  /**
+   * Orders adds and fences in the journal. It is held while an add waits for space in the queue.
+   */
+  private final Object orderLock = new Object();
+
   private volatile boolean closed;
   private boolean hasReadErrors;
 
@@ -92,6 +94,7 @@ public final class LedgerStore implements EntryStore, Closeable {
     writer = new JournalWriter(pool, index, progressFile, reclaimer::addSealed);
     loadSegments(used, damageListener);
     index.getFencedLedgerIds().forEach(this::raiseFence);
+    index.getLedgerIds().forEach(ledgerId -> getFenceState(ledgerId).recordEntry(ledgerId));
     Step writeBatch =
         () -> {
           writer.awaitSubmission();
@@ -226,15 +229,15 @@ public final class LedgerStore implements EntryStore, Closeable {
   public @Nullable CompletableFuture<@Nullable Void> addUnlessFenced(
       EntryAddress address, ByteBuffer payload) throws IOException {
     JournalRecord record = createRecord(address, payload);
-    synchronized (fencedLedgerIdByPartition) {
-      int partition = LedgerIds.getPartition(address.ledgerId());
-      boolean fenced = address.ledgerId() <= fencedLedgerIdByPartition.getOrDefault(partition, -1L);
-      if (fenced) {
+    FenceState fenceState = getFenceState(address.ledgerId());
+    synchronized (orderLock) {
+      if (fenceState.isFenced(address.ledgerId())) {
         return null;
       }
+      fenceState.recordEntry(address.ledgerId());
       // Reads repeat the last entry of a full log, whose journal may have no space to rewrite it.
       if (Locations.isReadable(index.getLocation(address))) {
-        repeatCountByPartition.merge(partition, 1L, Long::sum);
+        fenceState.recordRepeat();
         return CompletableFuture.completedFuture(null);
       }
       return writer.enqueue(record);
@@ -244,7 +247,9 @@ public final class LedgerStore implements EntryStore, Closeable {
   @Override
   public CompletableFuture<@Nullable Void> addCopy(EntryAddress address, ByteBuffer payload)
       throws IOException {
-    return writer.submit(createRecord(address, payload));
+    JournalRecord record = createRecord(address, payload);
+    getFenceState(address.ledgerId()).recordEntry(address.ledgerId());
+    return writer.submit(record);
   }
 
   private static JournalRecord createRecord(EntryAddress address, ByteBuffer payload)
@@ -263,8 +268,6 @@ public final class LedgerStore implements EntryStore, Closeable {
       return CompletableFuture.completedFuture(null);
     }
     raiseFence(ledgerId);
-    // Nodes that have restarted have lower counts, so a higher one would hide their appends.
-    repeatCountByPartition.remove(LedgerIds.getPartition(ledgerId));
     return writer.submit(JournalRecord.createFence(ledgerId));
   }
 
@@ -278,9 +281,22 @@ public final class LedgerStore implements EntryStore, Closeable {
   }
 
   private void raiseFence(long ledgerId) {
-    synchronized (fencedLedgerIdByPartition) {
-      fencedLedgerIdByPartition.merge(LedgerIds.getPartition(ledgerId), ledgerId, Math::max);
+    synchronized (orderLock) {
+      getFenceState(ledgerId).raiseFence(ledgerId);
     }
+  }
+
+  private FenceState getFenceState(long ledgerId) {
+    return fenceStateByPartition.computeIfAbsent(
+        LedgerIds.getPartition(ledgerId), _ -> new FenceState());
+  }
+
+  @Override
+  public FenceVerdict checkFence(long ledgerId, long round) {
+    FenceState fenceState = fenceStateByPartition.get(LedgerIds.getPartition(ledgerId));
+    return fenceState == null
+        ? FenceVerdict.UNKNOWN_LEDGER
+        : fenceState.checkFence(ledgerId, round);
   }
 
   @Override
@@ -335,7 +351,8 @@ public final class LedgerStore implements EntryStore, Closeable {
 
   @Override
   public long getRepeatCount(int partition) {
-    return repeatCountByPartition.getOrDefault(partition, 0L);
+    FenceState fenceState = fenceStateByPartition.get(partition);
+    return fenceState == null ? 0 : fenceState.getRepeatCount();
   }
 
   /** Discards the partition's entries before {@code trimPoint}. */

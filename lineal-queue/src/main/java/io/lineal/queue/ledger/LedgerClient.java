@@ -5,7 +5,6 @@ import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
-import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,11 +26,9 @@ import java.util.stream.Collectors;
  */
 public final class LedgerClient {
   private final Network network;
-  private final Function<String, Hello> createHello;
   private final Supplier<Collection<String>> memberIds;
-  private final Map<String, NodeLink> links = new LinkedHashMap<>();
+  private final NodeLinks links;
   private final Map<Long, LedgerOperation> operations = new LinkedHashMap<>();
-  private final NodeLink.Listener linkListener = new LinkListener();
   private volatile Set<String> reachableNodeIds = Set.of();
 
   /** Of the reachable nodes. It is empty while all have space. */
@@ -52,8 +49,8 @@ public final class LedgerClient {
       Function<String, Hello> createHello,
       Supplier<Collection<String>> memberIds) {
     this.network = network;
-    this.createHello = createHello;
     this.memberIds = memberIds;
+    links = new NodeLinks(network, createHello, new LinkListener());
   }
 
   public void start() {
@@ -137,16 +134,12 @@ public final class LedgerClient {
   public void close() {
     closed = true;
     forEachOperation(operation -> operation.reportFailure("the queue client is closed"));
-    links.values().forEach(link -> link.close("the queue client is closed"));
+    links.close();
   }
 
   private LedgerOperation.Context createContext(List<String> ensemble) {
-    if (Set.copyOf(ensemble).size() != ensemble.size()) {
-      throw new IllegalArgumentException("the ensemble " + ensemble + " names a node twice");
-    }
     long id = ++lastOperationId;
-    return new LedgerOperation.Context(
-        id, ensemble.stream().map(this::getLink).toList(), () -> operations.remove(id));
+    return new LedgerOperation.Context(id, links.getLinks(ensemble), () -> operations.remove(id));
   }
 
   private <T extends LedgerOperation> T register(T operation) {
@@ -154,41 +147,22 @@ public final class LedgerClient {
     return operation;
   }
 
-  private NodeLink getLink(String nodeId) {
-    NodeLink link = links.get(nodeId);
-    if (link == null) {
-      link = new NodeLink(createHello.apply(nodeId), network, linkListener);
-      links.put(nodeId, link);
-      if (!closed) {
-        link.connect();
-      }
-    }
-    return link;
-  }
-
   private void runTick() {
     if (closed) {
       return;
     }
     network.schedule(Ticks.INTERVAL, this::runTick);
-    updateLinks();
-    List.copyOf(links.values()).forEach(NodeLink::handleTick);
+    links.handleTick(getUsedLinks());
     forEachOperation(LedgerOperation::handleTick);
     publishReachableNodes();
   }
 
-  /**
-   * Keeps a link to each member, and closes the others unless an operation uses them: a ledger can
-   * still be on a node that has left the membership.
-   */
-  private void updateLinks() {
-    Set<NodeLink> unused = new HashSet<>(links.values());
-    memberIds.get().forEach(nodeId -> unused.remove(getLink(nodeId)));
-    operations.values().forEach(operation -> operation.context.links().forEach(unused::remove));
-    for (NodeLink link : unused) {
-      links.remove(link.getNodeId());
-      link.close("the node is no longer a member");
-    }
+  /** Includes those of operations: a ledger can still be on a node that is no longer a member. */
+  private Set<NodeLink> getUsedLinks() {
+    Set<NodeLink> usedLinks = new HashSet<>();
+    memberIds.get().forEach(nodeId -> usedLinks.add(links.getLink(nodeId)));
+    operations.values().forEach(operation -> usedLinks.addAll(operation.context.links()));
+    return usedLinks;
   }
 
   /** {@code action} may start and finish operations. */
@@ -202,18 +176,18 @@ public final class LedgerClient {
 
   private void publishReachableNodes() {
     reachableNodeIds =
-        links.values().stream()
+        links.getAll().stream()
             .filter(NodeLink::isReachable)
             .map(NodeLink::getNodeId)
             .collect(Collectors.toUnmodifiableSet());
     capacityByNodeId =
-        links.values().stream()
+        links.getAll().stream()
             .filter(NodeLink::isReachable)
             .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getCapacityBytes));
     spaceByNodeId =
-        links.values().stream().allMatch(link -> link.getSpace() == QueueSpace.AVAILABLE)
+        links.getAll().stream().allMatch(link -> link.getSpace() == QueueSpace.AVAILABLE)
             ? Map.of()
-            : links.values().stream()
+            : links.getAll().stream()
                 .filter(NodeLink::isReachable)
                 .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getSpace));
   }
@@ -229,21 +203,6 @@ public final class LedgerClient {
               operation.handleLinkChange(member);
             }
           });
-    }
-
-    @Override
-    public boolean admitDisk(Welcome welcome) {
-      boolean isCurrent = true;
-      for (NodeLink link : List.copyOf(links.values())) {
-        Welcome other = link.getWelcome();
-        if (other != null) {
-          isCurrent &= !other.supersedes(welcome);
-          if (welcome.supersedes(other)) {
-            link.close("another disk has been registered as " + other.identity());
-          }
-        }
-      }
-      return isCurrent;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lineal.queue.ledger;
 
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.FenceVerdict;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -68,6 +69,12 @@ public sealed interface LedgerMessage {
   /** Asks for the node's last entry of a log, advanced by its repeats. The reply is a Tail. */
   record TailRequest(long operationId, int partition) implements LedgerMessage {}
 
+  /**
+   * Asks which of the ledgers are fenced. The reply is a FenceVerdicts. Sent only at {@code
+   * FormatLevel.CURRENT}; after it, a connection takes only further checks and pings.
+   */
+  record CheckFences(long round, List<Long> ledgerIds) implements LedgerMessage {}
+
   /** A node's answer to a request of the operation {@code operationId}. */
   sealed interface Reply extends LedgerMessage {
     long operationId();
@@ -88,6 +95,9 @@ public sealed interface LedgerMessage {
   record Entries(long operationId, long firstEntryId, List<StoredEntry> entries) implements Reply {}
 
   record Tail(long operationId, EntryAddress lastEntry) implements Reply {}
+
+  /** By ledger ID. {@code operationId} is the round of the request. */
+  record FenceVerdicts(long operationId, Map<Long, FenceVerdict> verdicts) implements Reply {}
 
   /** The node could not read {@code entryId}, or could not fence if that is {@link #NO_ENTRY}. */
   record Failure(long operationId, long entryId, String cause) implements Reply {

@@ -3,14 +3,18 @@ package io.lineal.queue.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.spi.QueueSpace;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.FenceVerdict;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.queue.ledger.LedgerMessage.Add;
 import io.lineal.queue.ledger.LedgerMessage.AddResult;
 import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.Entries;
 import io.lineal.queue.ledger.LedgerMessage.Failure;
 import io.lineal.queue.ledger.LedgerMessage.Fence;
+import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Fenced;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
@@ -32,7 +36,8 @@ import java.util.UUID;
 
 /** A frame is {@code length:4 type:1 fields}, big-endian. Only a hello carries the version. */
 public final class LedgerMessageCodec {
-  public static final int VERSION = 2;
+  /** Both format levels send it. Version 3 only adds the messages of the fence check. */
+  private static final int HELLO_VERSION = 2;
 
   /** The largest reply to a read: just under the read's limit, and then the largest entry. */
   public static final int MAX_FRAME_BYTES =
@@ -52,8 +57,15 @@ public final class LedgerMessageCodec {
   private static final byte TAIL = 11;
   private static final byte WELCOME = 12;
   private static final byte SPACE_REPORT = 13;
+  private static final byte CHECK_FENCES = 14;
+  private static final byte FENCE_VERDICTS = 15;
+  private static final List<FenceVerdict> VERDICTS = List.of(FenceVerdict.values());
 
   private LedgerMessageCodec() {}
+
+  public static int getVersion(FormatLevel level) {
+    return level.select(HELLO_VERSION, 3);
+  }
 
   /** Returns a frame, with its length. */
   public static ByteBuf encode(LedgerMessage message, ByteBufAllocator allocator) {
@@ -120,6 +132,19 @@ public final class LedgerMessageCodec {
         out.writeByte(TAIL).writeLong(tail.operationId());
         out.writeLong(tail.lastEntry().ledgerId()).writeLong(tail.lastEntry().entryId());
       }
+      case CheckFences request -> {
+        out.writeByte(CHECK_FENCES).writeLong(request.round()).writeInt(request.ledgerIds().size());
+        request.ledgerIds().forEach(out::writeLong);
+      }
+      case FenceVerdicts reply -> {
+        out.writeByte(FENCE_VERDICTS).writeLong(reply.operationId());
+        out.writeInt(reply.verdicts().size());
+        reply
+            .verdicts()
+            .forEach(
+                (ledgerId, verdict) ->
+                    out.writeLong(ledgerId).writeByte(VERDICTS.indexOf(verdict)));
+      }
       case Failure failure -> {
         out.writeByte(FAILURE).writeLong(failure.operationId()).writeLong(failure.entryId());
         writeText(out, failure.cause());
@@ -165,12 +190,14 @@ public final class LedgerMessageCodec {
       case FAILURE -> new Failure(in.readLong(), in.readLong(), readText(in));
       case TAIL_REQUEST -> new TailRequest(in.readLong(), in.readInt());
       case TAIL -> new Tail(in.readLong(), new EntryAddress(in.readLong(), in.readLong()));
+      case CHECK_FENCES -> new CheckFences(in.readLong(), readLedgerIds(in));
+      case FENCE_VERDICTS -> new FenceVerdicts(in.readLong(), readVerdicts(in));
       default -> throw new IOException("a frame has the unknown type " + type);
     };
   }
 
   private static void writeHello(ByteBuf out, Hello hello) {
-    out.writeByte(VERSION);
+    out.writeByte(HELLO_VERSION);
     writeText(out, hello.clusterName());
     writeText(out, hello.siteName());
     out.writeLong(hello.queueId().getMostSignificantBits());
@@ -186,10 +213,27 @@ public final class LedgerMessageCodec {
     return diskIds;
   }
 
+  private static List<Long> readLedgerIds(ByteBuf in) {
+    List<Long> ledgerIds = new ArrayList<>();
+    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
+      ledgerIds.add(in.readLong());
+    }
+    return ledgerIds;
+  }
+
+  private static Map<Long, FenceVerdict> readVerdicts(ByteBuf in) {
+    Map<Long, FenceVerdict> verdicts = new HashMap<>();
+    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
+      verdicts.put(in.readLong(), VERDICTS.get(in.readByte()));
+    }
+    return verdicts;
+  }
+
   private static Hello readHello(ByteBuf in) throws IOException {
     byte version = in.readByte();
-    if (version != VERSION) {
-      throw new IOException("protocol version " + version + " is not the supported " + VERSION);
+    if (version != HELLO_VERSION) {
+      throw new IOException(
+          "protocol version " + version + " is not the supported " + HELLO_VERSION);
     }
     return new Hello(
         readText(in), readText(in), new UUID(in.readLong(), in.readLong()), readText(in));

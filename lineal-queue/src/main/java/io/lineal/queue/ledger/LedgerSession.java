@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.EntryStore;
+import io.lineal.queue.journal.FenceVerdict;
 import io.lineal.queue.ledger.LedgerMessage.Add;
 import io.lineal.queue.ledger.LedgerMessage.AddResult;
 import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.Entries;
 import io.lineal.queue.ledger.LedgerMessage.Failure;
 import io.lineal.queue.ledger.LedgerMessage.Fence;
+import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Fenced;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
@@ -21,6 +24,7 @@ import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +51,7 @@ public final class LedgerSession {
   private final Executor recoveryExecutor;
   private final Consumer<LedgerMessage> output;
   private boolean verified;
+  private boolean reservedForChecks;
   private SpaceReport lastReport = SpaceReport.INITIAL;
 
   /**
@@ -77,6 +82,34 @@ public final class LedgerSession {
    * @throws IOException if the caller must close the connection
    */
   public void handleMessage(LedgerMessage message) throws IOException {
+    if (verified && message instanceof CheckFences request) {
+      reservedForChecks = true;
+      output.accept(checkFences(request));
+    } else if (!reservedForChecks) {
+      handleLogRequest(message);
+    } else if (message instanceof Ping) {
+      output.accept(message);
+    } else {
+      throw new IOException(
+          "a connection for fence checks got a message of type "
+              + message.getClass().getSimpleName());
+    }
+  }
+
+  /** Returns true from the first fence check. No later call of {@link #handleMessage} blocks. */
+  public boolean isReservedForChecks() {
+    return reservedForChecks;
+  }
+
+  private FenceVerdicts checkFences(CheckFences request) {
+    Map<Long, FenceVerdict> verdicts = new HashMap<>();
+    for (long ledgerId : request.ledgerIds()) {
+      verdicts.put(ledgerId, store.checkFence(ledgerId, request.round()));
+    }
+    return new FenceVerdicts(request.round(), verdicts);
+  }
+
+  private void handleLogRequest(LedgerMessage message) throws IOException {
     switch (message) {
       case Hello hello -> verifyHello(hello);
       case Ping ping when verified -> output.accept(ping);
@@ -126,7 +159,7 @@ public final class LedgerSession {
     }
   }
 
-  /** H4: a repeated entry advances the tail too, because it shows that the leader is alive. */
+  /** H4: repeats and fence checks advance the tail too: they show that the leader is alive. */
   private EntryAddress computeTail(int partition) {
     EntryAddress last = store.getLastEntry(partition);
     return new EntryAddress(last.ledgerId(), last.entryId() + store.getRepeatCount(partition));

@@ -3,14 +3,22 @@ package io.lineal.queue.ledger;
 import java.time.Duration;
 
 /**
- * The connections and timers of one {@link LedgerClient}. Every event is delivered on the client's
- * thread, and never from inside a call by the client.
+ * The connections and timers of one {@link LedgerClient} or {@link FenceChecker}. Every event is
+ * delivered on the client's thread, and never from inside a call by the client.
  */
 public interface Network {
   /** Connects to an address at which {@code nodeId} may listen. Another node may answer there. */
   Connection connect(String nodeId, Listener listener);
 
-  void schedule(Duration delay, Runnable task);
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Returns a monotonic time. It only paces requests; no decision's safety depends on it. */
+  long getNanos();
+
+  interface Timer {
+    /** Has no effect once the task has started. */
+    void cancel();
+  }
 
   interface Connection {
     /** Called only after {@link Listener#handleOpened}. */

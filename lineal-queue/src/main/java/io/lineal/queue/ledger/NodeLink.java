@@ -9,6 +9,7 @@ import io.lineal.queue.ledger.LedgerMessage.Reply;
 import io.lineal.queue.ledger.LedgerMessage.SpaceReport;
 import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,6 @@ final class NodeLink implements Network.Listener {
     /** The link has become verified, or has lost its connection and the requests in flight. */
     void handleLinkChange(NodeLink link);
 
-    /** Q5: closes the links that {@code welcome} supersedes. Returns false if one supersedes it. */
-    boolean admitDisk(Welcome welcome);
-
     void handleReply(NodeLink link, Reply reply);
   }
 
@@ -43,6 +41,7 @@ final class NodeLink implements Network.Listener {
   private final Hello expected;
   private final Network network;
   private final Listener listener;
+  private final Predicate<Welcome> admitDisk;
   private State state = State.DISCONNECTED;
   private Network.@Nullable Connection connection;
   private @Nullable Welcome welcome;
@@ -50,7 +49,9 @@ final class NodeLink implements Network.Listener {
   private long silentTicks;
   private long retryTicks;
 
-  NodeLink(Hello expected, Network network, Listener listener) {
+  /** {@code admitDisk} returns false for the welcome of a disk that has been superseded (Q5). */
+  NodeLink(Hello expected, Network network, Listener listener, Predicate<Welcome> admitDisk) {
+    this.admitDisk = admitDisk;
     this.expected = expected;
     this.network = network;
     this.listener = listener;
@@ -155,7 +156,7 @@ final class NodeLink implements Network.Listener {
     } else if (state == State.VERIFYING
         && message instanceof Welcome received
         && received.identity().equals(expected)) {
-      if (!listener.admitDisk(received)) {
+      if (!admitDisk.test(received)) {
         close("another disk has been registered as " + expected);
         return;
       }

@@ -47,6 +47,10 @@ public final class LedgerServer implements Closeable {
   private static final long MAX_UNSENT_BYTES = 3L * LedgerMessageCodec.MAX_FRAME_BYTES;
 
   private final EventLoop loop = Channels.createLoop("ledger-io");
+
+  /** Serves the connections of fence checks, which must not wait for the syncs of {@link #loop}. */
+  private final EventLoop checkLoop = Channels.createLoop("ledger-check");
+
   private final ExecutorService readPool = createPool("ledger-read-");
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
@@ -145,9 +149,27 @@ public final class LedgerServer implements Closeable {
     }
   }
 
+  /** Removes the handlers that have tasks on {@link #loop}, which would run on the wrong thread. */
+  private void moveToCheckLoop(Channel channel) {
+    channel.pipeline().remove(FlushConsolidationHandler.class);
+    channel.pipeline().remove(ReadTimeoutHandler.class);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                checkLoop
+                    .register(channel)
+                    .addListener(
+                        _ ->
+                            channel
+                                .pipeline()
+                                .addFirst(new ReadTimeoutHandler(SILENCE_TIMEOUT_SECONDS))));
+  }
+
   @Override
   public void close() {
     Channels.stopLoop(loop);
+    Channels.stopLoop(checkLoop);
     readPool.shutdown();
     recoveryPool.shutdown();
   }
@@ -157,6 +179,7 @@ public final class LedgerServer implements Closeable {
     private final ReadQueue reads;
     private final ReadQueue recoveryReads;
     private final LedgerSession session;
+    private boolean moved;
 
     SessionHandler(Channel channel, Hello ownIdentity) {
       this.channel = channel;
@@ -187,6 +210,9 @@ public final class LedgerServer implements Closeable {
       session.handleMessage(message);
       if (message instanceof LedgerMessage.Add) {
         scheduleSync();
+      } else if (!moved && session.isReservedForChecks()) {
+        moved = true;
+        moveToCheckLoop(channel);
       }
     }
 

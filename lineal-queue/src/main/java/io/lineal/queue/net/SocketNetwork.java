@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,9 +69,9 @@ public final class SocketNetwork implements Network {
   }
 
   @Override
-  public void schedule(Duration delay, Runnable task) {
+  public Timer schedule(Duration delay, Runnable task) {
     // An exception of the task would otherwise go only to its future.
-    var _ =
+    Future<?> future =
         loop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS)
             .addListener(
                 outcome -> {
@@ -78,6 +79,12 @@ public final class SocketNetwork implements Network {
                     LOG.error("A timer of the queue client failed", outcome.cause());
                   }
                 });
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
   }
 
   private final class SocketConnection extends SimpleChannelInboundHandler<LedgerMessage>

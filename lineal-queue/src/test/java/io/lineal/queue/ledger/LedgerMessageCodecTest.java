@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.FenceVerdict;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -57,6 +58,9 @@ final class LedgerMessageCodecTest {
             new LedgerMessage.Fence(number, ~number),
             new LedgerMessage.Read(number, address, 1, 2, flag),
             new LedgerMessage.TailRequest(number, 1),
+            new LedgerMessage.CheckFences(number, List.of(~number, 1L)),
+            new LedgerMessage.FenceVerdicts(
+                number, Map.of(~number, flag ? FenceVerdict.FENCED : FenceVerdict.UNKNOWN_LEDGER)),
             new LedgerMessage.AddResult(number, ~number, LedgerMessage.AddStatus.FENCED),
             new LedgerMessage.Fenced(number, ~number),
             new LedgerMessage.Entries(number, ~number, List.of(entry, entry)),

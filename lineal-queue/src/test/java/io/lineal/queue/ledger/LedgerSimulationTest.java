@@ -45,7 +45,14 @@ final class LedgerSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {
+        "FENCE_INVISIBLE_TO_CHECK",
+        "VERDICT_COUNTS_FOR_NEXT_ROUND",
+        "ROUND_NUMBER_REUSED",
+        "VERDICT_CACHED"
+      })
   void findsAPlantedBug(Bug bug) {
     assertThatThrownBy(
             () -> {

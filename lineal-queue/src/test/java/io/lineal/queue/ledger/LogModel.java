@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The ledger chain of a simulated log, and the invariants on what its clients are told. */
 final class LogModel {
+  static final String STALE_CONFIRMATION = "a fence check confirmed a recovered ledger";
+
   private static final class Ledger {
     long committedCount;
     long lowestRecoveredCount = Long.MAX_VALUE;
@@ -29,6 +31,8 @@ final class LogModel {
   private final List<Ledger> ledgers = new ArrayList<>(List.of(new Ledger()));
   private EntryAddress trimPoint = new EntryAddress(0, 0);
   private long uncommittedSurvivorCount;
+  private long confirmedCheckCount;
+  private long supersededCheckCount;
 
   LogModel(Simulation simulation) {
     this.simulation = simulation;
@@ -101,6 +105,25 @@ final class LogModel {
         entryCount);
     checkMajority(ledgerId, ledger.committedCount, entryCount);
     ledger.lowestRecoveredCount = Math.min(ledger.lowestRecoveredCount, entryCount);
+  }
+
+  /** Returns the callback for a fence check of {@code ledgerId} that is called now. */
+  Runnable startFenceCheck(int ledgerId) {
+    boolean hasSuccessor = ledgers.get(ledgerId).lowestRecoveredCount != Long.MAX_VALUE;
+    supersededCheckCount += hasSuccessor ? 1 : 0;
+    return () -> {
+      confirmedCheckCount++;
+      requireTrue(!hasSuccessor, STALE_CONFIRMATION, ledgerId, -1);
+    };
+  }
+
+  long getConfirmedCheckCount() {
+    return confirmedCheckCount;
+  }
+
+  /** Returns the fence checks that were called after a recovery of their ledger had ended. */
+  long getSupersededCheckCount() {
+    return supersededCheckCount;
   }
 
   void checkRead(EntryAddress first, List<StoredEntry> entries) {

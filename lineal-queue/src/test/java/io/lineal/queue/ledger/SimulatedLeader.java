@@ -4,6 +4,7 @@ import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.ledger.Simulation.Bug;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** One attempt to lead a log: recovers the last ledger, claims the next, appends and trims. */
 final class SimulatedLeader implements QuorumWriter.Listener {
@@ -16,6 +17,7 @@ final class SimulatedLeader implements QuorumWriter.Listener {
   private long appendedCount;
   private long committedCount;
   private boolean failed;
+  private IntConsumer onFirstCommit = _ -> {};
 
   SimulatedLeader(Simulation simulation, LogModel model, LedgerClient client) {
     this.simulation = simulation;
@@ -26,6 +28,11 @@ final class SimulatedLeader implements QuorumWriter.Listener {
 
   long getCommittedCount() {
     return committedCount;
+  }
+
+  /** {@code listener} gets the ledger's ID. */
+  void setFirstCommitListener(IntConsumer listener) {
+    onFirstCommit = listener;
   }
 
   /** Opens the log, and then appends {@code entryCount} entries. */
@@ -59,6 +66,9 @@ final class SimulatedLeader implements QuorumWriter.Listener {
   @Override
   public void onCommitted(long entryId, long recoveryEntryId) {
     model.checkCommit(ledgerId, entryId);
+    if (committedCount == 0) {
+      onFirstCommit.accept(ledgerId);
+    }
     committedCount = entryId + 1;
     if (simulation.random.nextInt(20) == 0) {
       boolean isPlanted = simulation.bug == Bug.TRIM_PAST_RECOVERY_START;

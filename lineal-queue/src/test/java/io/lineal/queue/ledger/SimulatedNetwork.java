@@ -2,6 +2,8 @@ package io.lineal.queue.ledger;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.lineal.queue.ledger.LedgerMessage.CheckFences;
+import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.Simulation.Bug;
@@ -9,11 +11,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The network of one client. It is worse than TCP: besides breaking connections and leading to the
@@ -24,7 +32,13 @@ final class SimulatedNetwork implements Network {
 
   private final Simulation simulation;
 
-  private SimulatedNetwork(Simulation simulation) {
+  /** The events that are due while the client is frozen, or null while it runs. */
+  private @Nullable List<Runnable> heldEvents;
+
+  private long freezeTime;
+  private long totalFrozenTime;
+
+  SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
   }
 
@@ -36,6 +50,37 @@ final class SimulatedNetwork implements Network {
             simulation::getEnsemble);
     client.start();
     return client;
+  }
+
+  FenceChecker createFenceChecker() {
+    return new FenceChecker(this, SimulatedNetwork::createHello);
+  }
+
+  /** Stops the client's clock and holds its events, as a pause of its virtual machine does. */
+  void freeze() {
+    if (heldEvents == null) {
+      heldEvents = new ArrayList<>();
+      freezeTime = simulation.getTime();
+    }
+  }
+
+  /** Runs the held events in a random order. */
+  void resume() {
+    List<Runnable> events = heldEvents;
+    if (events != null) {
+      heldEvents = null;
+      totalFrozenTime += simulation.getTime() - freezeTime;
+      Collections.shuffle(events, simulation.random);
+      events.forEach(Runnable::run);
+    }
+  }
+
+  private void runOnClient(Runnable event) {
+    if (heldEvents == null) {
+      event.run();
+    } else {
+      heldEvents.add(event);
+    }
   }
 
   private static Hello createHello(String nodeId) {
@@ -62,8 +107,21 @@ final class SimulatedNetwork implements Network {
   }
 
   @Override
-  public void schedule(Duration delay, Runnable task) {
-    simulation.schedule(MICROSECONDS.convert(delay), task);
+  public Timer schedule(Duration delay, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable runUnlessCancelled =
+        () -> {
+          if (!isCancelled.get()) {
+            task.run();
+          }
+        };
+    simulation.schedule(MICROSECONDS.convert(delay), () -> runOnClient(runUnlessCancelled));
+    return () -> isCancelled.set(true);
+  }
+
+  @Override
+  public long getNanos() {
+    return MICROSECONDS.toNanos(simulation.getTime() - totalFrozenTime);
   }
 
   private final class SimulatedConnection implements Connection {
@@ -71,6 +129,8 @@ final class SimulatedNetwork implements Network {
     private final int processNumber;
     private final Listener listener;
     private final LedgerSession session;
+    private long lastSentRound;
+    private @Nullable FenceVerdicts cachedReply;
     private boolean closed;
 
     SimulatedConnection(String expectedNodeId, SimulatedNode node, Listener listener) {
@@ -91,6 +151,9 @@ final class SimulatedNetwork implements Network {
 
     @Override
     public void send(LedgerMessage message) {
+      if (message instanceof CheckFences request) {
+        lastSentRound = request.round();
+      }
       if (simulation.bug == Bug.RECOVERY_READ_DOES_NOT_FENCE && message instanceof Read read) {
         transmitMessage(
             new Read(read.operationId(), read.first(), read.maxCount(), read.maxBytes(), false),
@@ -120,14 +183,27 @@ final class SimulatedNetwork implements Network {
         reportClosed(simulation.drawLatency());
         return;
       }
-      transmitMessage(
-          reply,
-          received -> {
-            if (!closed) {
-              listener.handleInput();
-              listener.handleMessage(received);
-            }
-          });
+      transmitMessage(reply, received -> runOnClient(() -> receiveReply(received)));
+    }
+
+    private void receiveReply(LedgerMessage reply) {
+      if (!closed) {
+        listener.handleInput();
+        listener.handleMessage(
+            reply instanceof FenceVerdicts verdicts ? plantBug(verdicts) : reply);
+      }
+    }
+
+    private FenceVerdicts plantBug(FenceVerdicts reply) {
+      FenceVerdicts previous = Objects.requireNonNullElse(cachedReply, reply);
+      cachedReply = reply;
+      return switch (simulation.bug) {
+        case VERDICT_COUNTS_FOR_NEXT_ROUND ->
+            new FenceVerdicts(reply.operationId() + 1, reply.verdicts());
+        case ROUND_NUMBER_REUSED -> new FenceVerdicts(lastSentRound, reply.verdicts());
+        case VERDICT_CACHED -> new FenceVerdicts(reply.operationId(), previous.verdicts());
+        case null, default -> reply;
+      };
     }
 
     private void transmitMessage(LedgerMessage message, Consumer<LedgerMessage> receiver) {
@@ -152,13 +228,13 @@ final class SimulatedNetwork implements Network {
     }
 
     void reportEvent(long delay, Runnable event) {
-      simulation.schedule(
-          delay,
+      Runnable runUnlessClosed =
           () -> {
             if (!closed) {
               event.run();
             }
-          });
+          };
+      simulation.schedule(delay, () -> runOnClient(runUnlessClosed));
     }
 
     void reportClosed(long delay) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.EntryStore;
+import io.lineal.queue.journal.FenceState;
+import io.lineal.queue.journal.FenceVerdict;
 import io.lineal.queue.ledger.Simulation.Bug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +33,7 @@ final class SimulatedNode implements EntryStore {
   /** True if a crash sends no reset to the clients, as when a host loses power. */
   boolean silentWhenDown;
 
+  long checkCount;
   long extraSyncTime;
   long diskBytesPerSecond = 1 << 30;
   EntryAddress trimPoint = new EntryAddress(0, 0);
@@ -43,6 +46,7 @@ final class SimulatedNode implements EntryStore {
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private long durableFence = -1;
   private long fence = -1;
+  private FenceState fenceState = new FenceState();
   private boolean syncing;
 
   SimulatedNode(Simulation simulation, String id) {
@@ -54,7 +58,7 @@ final class SimulatedNode implements EntryStore {
     peer.diskIds.forEach((nodeId, diskId) -> diskIds.merge(nodeId, diskId, Math::max));
     entries.putAll(peer.entries);
     durableFence = Math.max(durableFence, peer.durableFence);
-    fence = durableFence;
+    loadFence();
     if (trimPoint.isBefore(peer.trimPoint)) {
       trimPoint = peer.trimPoint;
     }
@@ -68,10 +72,29 @@ final class SimulatedNode implements EntryStore {
     if (simulation.bug == Bug.FENCE_LOST_IN_CRASH) {
       durableFence = -1;
     }
-    fence = durableFence;
+    loadFence();
     syncing = false;
     running = false;
     processNumber++;
+  }
+
+  private void loadFence() {
+    fence = durableFence;
+    fenceState = new FenceState();
+    raiseFenceForChecks(fence);
+    entries.keySet().forEach(address -> fenceState.recordEntry(address.ledgerId()));
+  }
+
+  private void raiseFenceForChecks(long ledgerId) {
+    if (simulation.bug != Bug.FENCE_INVISIBLE_TO_CHECK) {
+      fenceState.raiseFence(ledgerId);
+    }
+  }
+
+  @Override
+  public FenceVerdict checkFence(long ledgerId, long round) {
+    checkCount++;
+    return fenceState.checkFence(ledgerId, round);
   }
 
   /** Runs {@code task} unless the process crashes first. */
@@ -108,6 +131,7 @@ final class SimulatedNode implements EntryStore {
   }
 
   private CompletableFuture<@Nullable Void> submitEntry(EntryAddress address, ByteBuffer payload) {
+    fenceState.recordEntry(address.ledgerId());
     return submitWrite(() -> entries.put(address, payload), payload.remaining());
   }
 
@@ -117,6 +141,7 @@ final class SimulatedNode implements EntryStore {
       return completedFuture(null);
     }
     fence = Math.max(fence, ledgerId);
+    raiseFenceForChecks(ledgerId);
     return submitWrite(() -> durableFence = Math.max(durableFence, ledgerId), 0);
   }
 

@@ -1,0 +1,218 @@
+package io.lineal.queue.ledger;
+
+import io.lineal.queue.journal.FenceVerdict;
+import io.lineal.queue.ledger.LedgerMessage.CheckFences;
+import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the rounds that the {@link FenceCheck}s of one thread share. A round is one message to each
+ * node that it asks, on connections that carry no entries. It asks a majority of each ensemble; if
+ * that is late, another round asks all nodes. Confined to the thread of its {@link Network}.
+ */
+public final class FenceChecker {
+  private enum State {
+    IDLE,
+    PAUSING,
+    AWAITING_VOTES
+  }
+
+  private final Network network;
+  private final NodeLinks links;
+  private final FenceCheckPacer pacer = new FenceCheckPacer();
+
+  /** A callback may add and remove elements during an iteration. */
+  private final List<FenceCheck> checks = new CopyOnWriteArrayList<>();
+
+  /** The ledgers that each node was asked about in {@link #lastRound}. */
+  private final Map<NodeLink, List<FenceCheck>> requests = new LinkedHashMap<>();
+
+  /** The links of {@link #checks}. A node whose vote was late moves to the end. */
+  private final List<NodeLink> preferredLinks = new ArrayList<>();
+
+  private State state = State.IDLE;
+  private Network.@Nullable Timer timer;
+
+  /** Never reused, so that a late reply cannot confirm a later caller. */
+  private long lastRound;
+
+  private boolean ticking;
+
+  /** Connects to no node before the first {@link #createCheck}. */
+  public FenceChecker(Network network, Function<String, Hello> createHello) {
+    this.network = network;
+    links = new NodeLinks(network, createHello, new LinkListener());
+  }
+
+  /** {@code onFailure} runs if a node has fenced the ledger, or no majority votes in time. */
+  public FenceCheck createCheck(
+      long ledgerId, List<String> ensemble, Consumer<IOException> onFailure) {
+    FenceCheck check = new FenceCheck(this, ledgerId, links.getLinks(ensemble), onFailure);
+    checks.add(check);
+    // With the same order on every shard, a node can answer several in one wake-up.
+    check.getLinks().stream()
+        .filter(link -> !preferredLinks.contains(link))
+        .sorted(Comparator.comparing(NodeLink::getNodeId))
+        .forEachOrdered(preferredLinks::add);
+    if (!ticking) {
+      ticking = true;
+      network.schedule(Ticks.INTERVAL, this::runTick);
+    }
+    return check;
+  }
+
+  /** Fails every check. */
+  public void close() {
+    checks.forEach(check -> check.reportFailure("the queue client is closed"));
+    links.close();
+  }
+
+  void removeCheck(FenceCheck check) {
+    checks.remove(check);
+  }
+
+  /** Returns the number of a round that has not been sent yet, and will be. */
+  long requestRound() {
+    boolean isFirstCall = pacer.recordCall();
+    if (state == State.IDLE) {
+      startPause();
+    } else if (state == State.AWAITING_VOTES && isFirstCall && pacer.isRetryAfterMaxPause()) {
+      // A long round trip, or another ledger's failed ensemble, must not hold this caller back.
+      setState(state, pacer.getRemainingMaxPause(network.getNanos()), this::retryRound);
+    }
+    return lastRound + 1;
+  }
+
+  private void startPause() {
+    setState(State.PAUSING, pacer.getRemainingPause(network.getNanos()), () -> sendRound(false));
+  }
+
+  private void setState(State next, Duration timeout, Runnable onTimeout) {
+    cancelTimer();
+    state = next;
+    timer = network.schedule(timeout, onTimeout);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private void sendRound(boolean asksAllNodes) {
+    cancelTimer();
+    if (getAwaitedRound() == Long.MAX_VALUE) {
+      state = State.IDLE;
+      return;
+    }
+    lastRound++;
+    requests.clear();
+    for (FenceCheck check : checks) {
+      if (check.getAwaitedRound() <= lastRound) {
+        addRequests(check, asksAllNodes);
+      }
+    }
+    requests.forEach((link, asked) -> link.trySend(createRequest(asked)));
+    pacer.recordRound(network.getNanos(), asksAllNodes);
+    setState(State.AWAITING_VOTES, pacer.getRetryDelay(), this::retryRound);
+  }
+
+  private void addRequests(FenceCheck check, boolean asksAllNodes) {
+    int memberCount = check.getLinks().size();
+    int remainingCount = asksAllNodes ? memberCount : memberCount / 2 + 1;
+    for (NodeLink link : preferredLinks) {
+      if (remainingCount > 0 && link.isVerified() && check.getLinks().contains(link)) {
+        requests.computeIfAbsent(link, _ -> new ArrayList<>()).add(check);
+        remainingCount--;
+      }
+    }
+  }
+
+  private CheckFences createRequest(List<FenceCheck> asked) {
+    List<Long> ledgerIds = new ArrayList<>(asked.size());
+    asked.forEach(check -> ledgerIds.add(check.getLedgerId()));
+    return new CheckFences(lastRound, ledgerIds);
+  }
+
+  private void retryRound() {
+    requests.forEach(
+        (link, asked) -> {
+          if (asked.stream().anyMatch(check -> !check.hasVoted(link, lastRound))
+              && preferredLinks.remove(link)) {
+            preferredLinks.add(link);
+          }
+        });
+    pacer.recordRetry();
+    sendRound(true);
+  }
+
+  private long getAwaitedRound() {
+    long round = Long.MAX_VALUE;
+    for (FenceCheck check : checks) {
+      round = Math.min(round, check.getAwaitedRound());
+    }
+    return round;
+  }
+
+  private void handleVerdicts(NodeLink link, FenceVerdicts reply) {
+    for (FenceCheck check : checks) {
+      FenceVerdict verdict = reply.verdicts().get(check.getLedgerId());
+      if (verdict != null) {
+        check.handleVerdict(link, reply.operationId(), verdict);
+      }
+    }
+    long awaitedRound = getAwaitedRound();
+    if (state == State.AWAITING_VOTES && awaitedRound > lastRound) {
+      pacer.recordConfirmation(network.getNanos());
+      if (awaitedRound == Long.MAX_VALUE) {
+        cancelTimer();
+        state = State.IDLE;
+      } else {
+        startPause();
+      }
+    }
+  }
+
+  private void runTick() {
+    checks.forEach(FenceCheck::handleTick);
+    Set<NodeLink> usedLinks = new HashSet<>();
+    checks.forEach(check -> usedLinks.addAll(check.getLinks()));
+    preferredLinks.retainAll(usedLinks);
+    links.handleTick(usedLinks);
+    ticking = !checks.isEmpty();
+    if (ticking) {
+      network.schedule(Ticks.INTERVAL, this::runTick);
+    }
+  }
+
+  private final class LinkListener implements NodeLink.Listener {
+    @Override
+    public void handleLinkChange(NodeLink link) {
+      checks.forEach(check -> check.handleLinkChange(link));
+      if (state == State.AWAITING_VOTES) {
+        sendRound(true);
+      }
+    }
+
+    @Override
+    public void handleReply(NodeLink link, LedgerMessage.Reply reply) {
+      if (reply instanceof FenceVerdicts verdicts) {
+        handleVerdicts(link, verdicts);
+      }
+    }
+  }
+}
