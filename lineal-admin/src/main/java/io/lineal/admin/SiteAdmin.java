@@ -6,6 +6,7 @@ import io.lineal.admin.SiteReport.State;
 import io.lineal.client.LinealClient;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.format.Member;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.admin.ReplicaCommand.ConfirmSite;
@@ -116,6 +117,23 @@ public final class SiteAdmin {
         .flatMap(leader -> leader.siteCondition().drainedSites().stream())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns, by partition, the incarnation of {@code site} that this site's replicas have reached.
+   */
+  List<Integer> fetchIncarnations(int site) throws IOException {
+    int[] incarnations = new int[client.getAdmin().getPartitionCount()];
+    nodes.fetchStatuses(this::hasAllLeaders).stream()
+        .flatMap(NodeStatus::streamReplicas)
+        .filter(replica -> site < replica.cursor().size())
+        .forEach(
+            replica ->
+                incarnations[replica.partition()] =
+                    Math.max(
+                        incarnations[replica.partition()],
+                        Member.getIncarnationOf(replica.cursor().get(site))));
+    return IntStream.of(incarnations).boxed().toList();
   }
 
   /** Returns the shortest {@code storage.tombstone_retention} of the nodes that answer. */

@@ -58,12 +58,16 @@ public final class TakeoverAdmin {
 
   /**
    * Returns, by partition, once every record of {@code siteNames} is writable at every survivor.
+   *
+   * @param areSitesStopped the operator's word that no storage node of those sites runs. Without
+   *     it, the sites are retired before any fence, and the takeover is refused if that fails
    */
-  public List<TakeoverReport> takeOver(List<String> siteNames) throws IOException {
+  public List<TakeoverReport> takeOver(List<String> siteNames, boolean areSitesStopped)
+      throws IOException {
     List<String> lostSites =
         siteNames.stream().map(name -> config.getSite(name).name()).distinct().toList();
     try (SiteConnections connections = new SiteConnections(connector);
-        Run run = new Run(lostSites, connectToSurvivors(connections, lostSites))) {
+        Run run = new Run(lostSites, connectToSurvivors(connections, lostSites), areSitesStopped)) {
       return run.awaitEnd();
     }
   }
@@ -104,7 +108,13 @@ public final class TakeoverAdmin {
     private long lastAcceptedNanos = System.nanoTime();
     private String summary = "";
 
-    private Run(List<String> lostSites, List<LinealClient> clients) {
+    /** True once the lost sites are known to answer no request. */
+    private boolean areSitesStopped;
+
+    private List<String> retiredSites = List.of();
+
+    private Run(List<String> lostSites, List<LinealClient> clients, boolean areSitesStopped) {
+      this.areSitesStopped = areSitesStopped;
       this.lostSites = lostSites;
       this.clients = clients;
       List<String> siteNames = clients.getFirst().getSiteNames();
@@ -148,6 +158,9 @@ public final class TakeoverAdmin {
       if (refusal == null && !progress.hasStartedForAllSites()) {
         refusal = checkOrder();
       }
+      if (refusal == null && !areSitesStopped) {
+        refusal = retireLostSites();
+      }
       if (refusal == null) {
         refusal = sendOrder();
       }
@@ -159,19 +172,66 @@ public final class TakeoverAdmin {
             (progress.hasStartedForAllSites()
                     ? "only some partitions are taken over, so run the command again: "
                     : "the takeover is refused: ")
-                + refusal);
+                + refusal
+                + describeRetirement());
       }
       return false;
     }
 
-    private void notifyLostSites() {
-      long clusterId = clients.getFirst().getClusterId();
-      for (String site : lostSites) {
-        notifiers
-            .computeIfAbsent(
-                site, _ -> new LostSiteNotifier(connector, config.getSite(site), clusterId))
-            .sendFences(progress.listFenceIncarnations(site));
+    /**
+     * F10: a site that is only cut off would go on serving after its fence. Returns why a site
+     * cannot be retired, or null. A retirement cannot be undone, so none begins until all can.
+     */
+    private @Nullable String retireLostSites() throws IOException {
+      List<String> sites = progress.listUnfencedSites();
+      // A leader that has missed the CheckTakeover reports no refusal, and unlike a fence, a
+      // retirement is not checked again by the partitions.
+      if (!progress.areLostSitesAMinority()) {
+        return describeUnretiredSites(sites);
       }
+      SiteAdmin survivor = new SiteAdmin(selectProposer().getKey());
+      List<String> unreachableSites = new ArrayList<>();
+      for (String site : sites) {
+        if (!getNotifier(site).canRetireSite(survivor)) {
+          unreachableSites.add(site);
+        }
+      }
+      if (!unreachableSites.isEmpty()) {
+        return describeUnretiredSites(unreachableSites);
+      }
+      retiredSites = sites;
+      for (String site : sites) {
+        if (!getNotifier(site).retireSite()) {
+          return describeUnretiredSites(List.of(site));
+        }
+      }
+      areSitesStopped = true;
+      lastAcceptedNanos = System.nanoTime();
+      return null;
+    }
+
+    private static String describeUnretiredSites(List<String> sites) {
+      return "this command cannot retire %s, which may still be serving clients; stop all its storage nodes, then add --site-is-stopped"
+          .formatted(String.join(", ", sites));
+    }
+
+    private String describeRetirement() {
+      return retiredSites.isEmpty()
+          ? ""
+          : "; %s was ordered to retire, and its retired partitions stay unavailable until the takeover is repeated"
+              .formatted(String.join(", ", retiredSites));
+    }
+
+    private void notifyLostSites() {
+      for (String site : lostSites) {
+        getNotifier(site).sendFences(progress.listFenceIncarnations(site));
+      }
+    }
+
+    private LostSiteNotifier getNotifier(String site) {
+      long clusterId = clients.getFirst().getClusterId();
+      return notifiers.computeIfAbsent(
+          site, _ -> new LostSiteNotifier(connector, config.getSite(site), clusterId));
     }
 
     @Override

@@ -42,6 +42,25 @@ record TakeoverProgress(
         == partitionCount;
   }
 
+  /** Returns the lost sites that still take part in a partition at some survivor. */
+  List<String> listUnfencedSites() {
+    return lostSiteIds.keySet().stream()
+        .filter(
+            site ->
+                streamPartitions()
+                    .anyMatch(report -> report.activeSiteIds().contains(lostSiteIds.get(site))))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns true if the lost sites are fewer than half of the sites of every partition. */
+  boolean areLostSitesAMinority() {
+    return streamPartitions()
+        .map(PartitionReport::activeSiteIds)
+        .allMatch(
+            sites -> 2 * sites.stream().filter(lostSiteIds::containsValue).count() < sites.size());
+  }
+
   /** Returns true if every survivor can write the records of the lost sites. */
   boolean isFinished() {
     return isFencedEverywhere() && streamPartitions().allMatch(this::isWritable);

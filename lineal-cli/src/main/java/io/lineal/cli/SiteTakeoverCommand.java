@@ -30,11 +30,15 @@ final class SiteTakeoverCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterSelector cluster;
 
-  @Option(
-      names = "--yes",
-      description =
-          "Confirm that the site's clients are stopped, and that its unsent writes may be lost.")
+  @Option(names = "--yes", description = "Confirm that the site's unsent writes may be lost.")
   private boolean confirmed;
+
+  @Option(
+      names = "--site-is-stopped",
+      description =
+          "Declare that none of the site's storage nodes runs. Without this, the command retires"
+              + " the site first, and refuses if it cannot.")
+  private boolean isSiteStopped;
 
   @Option(
       names = "--wait",
@@ -55,8 +59,8 @@ final class SiteTakeoverCommand implements Callable<Integer> {
         err.printf(
             """
             A takeover of %s cannot be undone. Writes that no surviving site has received are lost.
-            Stop its clients first: a site that is only cut off still acknowledges writes, and those are lost too.
-            Then run this command again with --yes.
+            To accept that, run this command again with --yes.
+            If this host cannot reach the site, stop all its storage nodes first, and also add --site-is-stopped.
             """,
             String.join(", ", siteNames));
         return ExitCode.USAGE;
@@ -67,7 +71,7 @@ final class SiteTakeoverCommand implements Callable<Integer> {
                   cluster::connectToSite,
                   waitTimeout,
                   err::println)
-              .takeOver(siteNames));
+              .takeOver(siteNames, isSiteStopped));
       return ExitCode.OK;
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);

@@ -24,7 +24,7 @@ class SiteLossLimitsScenarioTest extends ScriptedScenario {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 85: a site that keeps running behind a cut cannot learn of its takeover",
+      value = "Bug 85: a site that is wrongly declared stopped cannot learn of its takeover",
       withExceptions = AssertionError.class)
   void cutOffSiteAcknowledgesNoWriteAfterItsTakeover() {
     takeOverCutOffSite();
@@ -41,8 +41,45 @@ class SiteLossLimitsScenarioTest extends ScriptedScenario {
     assertOldSiteAcknowledgesNoWrite();
   }
 
+  @Test
+  void siteThatIsRetiredBeforeItsFenceAcknowledgesNoWrite() {
+    var _ = retireCutOffSite();
+
+    orderTakeover();
+
+    assertOldSiteAcknowledgesNoWrite();
+  }
+
+  /** The command was interrupted after the retirement, and the survivors have heard of that. */
+  @Test
+  void siteThatWasRetiredWithoutAFenceIsTakenOverAndRejoins() {
+    retireCutOffSite().run();
+    environment.loop.runFor(30 * SECOND);
+    destroySiteZero();
+
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(1, SiteSet.ofFirst(1));
+    environment.loop.runFor(30 * SECOND);
+    withdraw.run();
+
+    awaitVersion(update(1, KEY, "password"));
+    assertPasswordSurvivesRebuild();
+  }
+
+  /** Returns the action that ends the cut. */
+  private Runnable retireCutOffSite() {
+    Runnable heal = cluster.network.isolateSite(0);
+    environment.loop.runFor(5 * SECOND);
+    cluster.selectLeader(0).run(replica -> replica.handleCommand(new Retire(List.of(1))));
+    environment.loop.runFor(SECOND);
+    return heal;
+  }
+
   private void takeOverCutOffSite() {
     var _ = cluster.network.isolateSite(0);
+    orderTakeover();
+  }
+
+  private void orderTakeover() {
     var _ = cluster.takeoverOperator.orderTakeover(1, SiteSet.ofFirst(1));
     environment.loop.runFor(30 * SECOND);
   }

@@ -24,7 +24,8 @@ class RefusedTakeoverTest {
       killSite(secured, sites.getFirst());
 
       secured
-          .runCommand("site", "takeover", "--site", sites.getFirst().name(), "--yes")
+          .runCommand(
+              "site", "takeover", "--site", sites.getFirst().name(), "--yes", "--site-is-stopped")
           .assertFailure(1, "the takeover is refused: all surviving sites are drained");
 
       assertThat(fetchSiteStatus(secured, sites.get(1))).doesNotContain("taken over");
@@ -37,7 +38,9 @@ class RefusedTakeoverTest {
       List<SiteConfig> sites = secured.getCluster().getConfig().sites();
       String earlierSite = sites.getLast().name();
       killSite(secured, sites.getLast());
-      secured.runCommand("site", "takeover", "--site", earlierSite, "--yes").assertSuccess();
+      secured
+          .runCommand("site", "takeover", "--site", earlierSite, "--yes", "--site-is-stopped")
+          .assertSuccess();
       for (SiteConfig survivor : sites.subList(1, 3)) {
         drainFirstPartition(secured, survivor);
       }
@@ -45,7 +48,12 @@ class RefusedTakeoverTest {
 
       secured
           .runCommand(
-              "site", "takeover", "--site", sites.getFirst().name() + "," + earlierSite, "--yes")
+              "site",
+              "takeover",
+              "--site",
+              sites.getFirst().name() + "," + earlierSite,
+              "--yes",
+              "--site-is-stopped")
           .assertFailure(1, "the takeover is refused: all surviving sites are drained");
 
       assertThat(fetchSiteStatus(secured, sites.get(1)))

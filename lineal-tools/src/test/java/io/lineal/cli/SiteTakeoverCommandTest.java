@@ -45,12 +45,29 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
       repeatUntilPassed(
           () -> east.write(KEYS.getFirst(), WRITE.withMasterSite(WEST).withSiteCount(3)));
       secured.runCommand("verify").assertSuccess();
+      checkTakeoverRetiresRejoinedSite();
     }
+  }
+
+  /** The order must name the incarnation that follows the rejoined one. */
+  private void checkTakeoverRetiresRejoinedSite() throws IOException {
+    cluster.getWan().cutSite(WEST);
+
+    secured.runCommand("site", "takeover", "--site", "us-west", "--yes").assertSuccess();
+
+    assertThat(secured.runCommand("site", "status", "--site", "us-west").output())
+        .contains(cluster.getConfig().partitionCount() + " RETIRED");
   }
 
   @Test
   void siteThatWasTakenOverCanBeRemoved() throws IOException {
     killWest();
+    // The command cannot tell a dead site from one that serves where the command cannot reach it.
+    secured
+        .runCommand("site", "takeover", "--site", "us-west", "--yes")
+        .assertFailure(1, "the takeover is refused: this command cannot retire us-west");
+    assertThat(secured.runCommand("site", "status", "--site", "us-east").assertSuccess().output())
+        .doesNotContain("us-west fenced", "taken over");
     runTakeover("us-west").assertSuccess();
 
     secured.runCommand("site", "remove", "--site", "us-west").assertSuccess();
@@ -65,7 +82,10 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
     runTakeover("nowhere").assertFailure(2, "nowhere");
     secured
         .runCommand("site", "takeover", "--site", "us-west")
-        .assertFailure(2, "Stop its clients first");
+        .assertFailure(2, "run this command again with --yes");
+    secured
+        .runCommand("site", "takeover", "--site", "us-west", "--site-is-stopped")
+        .assertFailure(2, "run this command again with --yes");
     runTakeover("us-west").assertFailure(1, "refused: a surviving site still hears from us-west");
   }
 
@@ -133,7 +153,8 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
   }
 
   private CommandResult runTakeover(String siteNames) {
-    return secured.runCommand("site", "takeover", "--site", siteNames, "--yes", "--wait", "4m");
+    return secured.runCommand(
+        "site", "takeover", "--site", siteNames, "--yes", "--site-is-stopped", "--wait", "4m");
   }
 
   /** A site that has just started refuses connections and requests. */

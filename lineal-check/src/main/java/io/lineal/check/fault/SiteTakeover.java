@@ -106,7 +106,11 @@ record SiteTakeover(CheckContext context, SiteConfig site) {
   private List<TakeoverReport> runCommand(List<String> names) throws IOException {
     return new TakeoverAdmin(
             context.config, context.endpoints::connectSite, NodeFaults.RECOVERY_TIMEOUT, _ -> {})
-        .takeOver(names);
+        .takeOver(
+            names,
+            /* areSitesStopped= */ listNodes().stream()
+                .map(NodeConfig::name)
+                .noneMatch(context.cluster::isRunning));
   }
 
   private void recordLostRange(TakeoverReport report, Instant lossTime) throws IOException {
