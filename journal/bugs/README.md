@@ -252,6 +252,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |
 | [390](390-readonly-reads-old-password.md) | After READONLY, a Redis connection read an old password | fixed |
 | [391](391-pipeline-outlasts-client-timeout.md) | A pipeline of remote reads outlasted its client's timeout, and its write was repeated | fixed |
+| [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
 
 ## Leads
 

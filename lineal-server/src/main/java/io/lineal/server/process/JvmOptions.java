@@ -25,8 +25,10 @@ public final class JvmOptions {
           "-Xlog:all=error:stderr",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-          "-Djava.net.preferIPv4Stack=true",
           "-Dio.netty.leakDetection.level=disabled");
+
+  /** Only for processes that listen. A command accepts every address that a client does. */
+  private static final List<String> IPV4_ONLY = List.of("-Djava.net.preferIPv4Stack=true");
 
   private static final List<String> MINIMAL_RUNTIME =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xms32m");
@@ -52,7 +54,7 @@ public final class JvmOptions {
     List<String> runtime = minimal ? MINIMAL_RUNTIME : OPTIMIZING_COMPILER;
     List<String> logging = List.of("-Dlineal.log.level=INFO");
     if (!(node instanceof StorageNodeConfig)) {
-      return concatenate(COMMON, logging, runtime, getQueueMemoryOptions(minimal));
+      return concatenate(COMMON, IPV4_ONLY, logging, runtime, getQueueMemoryOptions(minimal));
     }
     // The history is on the heap, and a concurrent collector needs headroom beside it.
     long heapBytes =
@@ -65,6 +67,7 @@ public final class JvmOptions {
             "-XX:MaxDirectMemorySize=" + Math.max(2 * heapBytes, MIN_STORAGE_DIRECT_BYTES));
     return concatenate(
         COMMON,
+        IPV4_ONLY,
         logging,
         runtime,
         memory,
@@ -120,6 +123,7 @@ public final class JvmOptions {
   public static List<String> forProxy(Machine machine, long bufferBytes) {
     return concatenate(
         COMMON,
+        IPV4_ONLY,
         machine.isSmall() ? MINIMAL_RUNTIME : concatenate(OPTIMIZING_COMPILER, getZgcOptions(2)),
         List.of(
             "-Dlineal.log.level=INFO",

@@ -51,6 +51,17 @@ final class JvmOverridesTest {
     }
   }
 
+  /** Short commands get no derived options, so they accept IPv6 addresses. */
+  @Test
+  void noCommandIsRestrictedToIpv4() {
+    assertThat(
+            List.of(
+                JvmOptions.forTransfer(),
+                JvmOptions.forTool(MACHINE),
+                JvmOptions.forGenerator(MACHINE, /* isClusterLocal= */ false)))
+        .noneMatch(options -> options.contains("-Djava.net.preferIPv4Stack=true"));
+  }
+
   @Test
   void derivedOptionsAreUnchangedWithoutAnOverride() {
     List<String> derived = JvmOptions.forGenerator(MACHINE, /* isClusterLocal= */ false);
