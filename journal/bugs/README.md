@@ -38,7 +38,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 | [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
-| [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | open |
+| [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed |
 | [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 

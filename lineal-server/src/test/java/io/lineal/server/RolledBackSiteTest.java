@@ -15,6 +15,7 @@ import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,14 +60,7 @@ class RolledBackSiteTest {
 
   private void assertCopiesNeedARebuild(TestCluster cluster, long version) throws IOException {
     restartOnCopies(cluster);
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .until(
-            () -> {
-              JsonNode status = cluster.getStatus(0);
-              assertThat(status.get("ready").asBoolean()).isFalse();
-              return status.at("/replicas/0/site_condition/state").asText().equals("LOST");
-            });
+    waitUntilStateIs(cluster, "LOST");
 
     await()
         .atMost(TestCluster.TIMEOUT)
@@ -108,16 +102,46 @@ class RolledBackSiteTest {
     }
   }
 
+  @Test
+  void copiesFromBeforeTheFirstAdditionWaitForTheSiteThatTheFileLists() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 2, 1, 1);
+    restoreCopiesFromBeforeTheAddition(config);
+
+    try (TestCluster cluster = new TestCluster(config)) {
+      cluster.startQueue(0);
+      cluster.startNode(0);
+      waitUntilStateIs(cluster, "UNCONFIRMED");
+      // The quorum of a site's log confirms it after 3 s.
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !cluster.getStatus(0).get("ready").asBoolean());
+
+      cluster.startQueue(1);
+      cluster.startNode(1);
+      waitUntilStateIs(cluster, "LOST");
+    }
+  }
+
   /** Neither its disks nor its configuration tell site 0 that there is a site to wait for. */
   @Test
   @ExpectedToFail(
       value =
-          "Bug 324: a site on copies from when it was the only one serves until another answers",
+          "Bug 324: a site whose copies and file are from when it was the only one serves at once",
       withExceptions = AssertionError.class)
   void copiesFromBeforeTheFirstAdditionServeNoOutdatedRecord() throws IOException {
     ClusterConfig config = TestConfigs.create(directory, 2, 1, 1);
-    ClusterConfig loneConfig = config.withoutSite(config.getSite(1));
-    try (TestCluster cluster = new TestCluster(loneConfig)) {
+    restoreCopiesFromBeforeTheAddition(config);
+
+    try (TestCluster cluster = new TestCluster(config.withoutSite(config.getSite(1)))) {
+      cluster.startAll();
+
+      assertThat(cluster.getClient(0).get("user").getString("password")).isNotEqualTo("old");
+    }
+  }
+
+  private void restoreCopiesFromBeforeTheAddition(ClusterConfig config) throws IOException {
+    try (TestCluster cluster = new TestCluster(config.withoutSite(config.getSite(1)))) {
       cluster.startAll();
       cluster.getClient(0).write("user", Write.update(Map.of("password", "old")));
     }
@@ -140,12 +164,18 @@ class RolledBackSiteTest {
       writePassword(cluster, "new");
     }
     restoreCopies(config);
+  }
 
-    try (TestCluster cluster = new TestCluster(loneConfig)) {
-      cluster.startAll();
-
-      assertThat(cluster.getClient(0).get("user").getString("password")).isNotEqualTo("old");
-    }
+  /** Site 0 must not be ready at any time during the wait. */
+  private static void waitUntilStateIs(TestCluster cluster, String expectedState) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> {
+              JsonNode status = cluster.getStatus(0);
+              assertThat(status.get("ready").asBoolean()).isFalse();
+              return status.at("/replicas/0/site_condition/state").asText().equals(expectedState);
+            });
   }
 
   private void copyDisks(ClusterConfig config) throws IOException {

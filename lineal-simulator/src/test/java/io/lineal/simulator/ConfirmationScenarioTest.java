@@ -14,20 +14,23 @@ import org.junit.jupiter.api.Test;
 
 /** F11: a site whose replicas have all stopped serves again only once it is confirmed. */
 class ConfirmationScenarioTest {
+  static Configuration createConfiguration(int siteCount) {
+    return new Configuration(
+        Collections.nCopies(siteCount, 2),
+        /* importsByValue= */ true,
+        /* suspicionTimeout= */ Duration.ofMillis(250),
+        /* leaseDuration= */ Duration.ofMillis(150),
+        /* historyBytes= */ 1 << 20,
+        /* memoryBytes= */ 1L << 30,
+        /* retentionBytes= */ 1 << 20,
+        /* maxLogBytes= */ 1 << 30,
+        FaultRates.NONE);
+  }
+
   /** Sites of two replicas each. Site 0 masters {@link #KEY}. */
   abstract static class Scenario extends ScriptedScenario {
     Scenario(int siteCount) {
-      super(
-          new Configuration(
-              Collections.nCopies(siteCount, 2),
-              /* importsByValue= */ true,
-              /* suspicionTimeout= */ Duration.ofMillis(250),
-              /* leaseDuration= */ Duration.ofMillis(150),
-              /* historyBytes= */ 1 << 20,
-              /* memoryBytes= */ 1L << 30,
-              /* retentionBytes= */ 1 << 20,
-              /* maxLogBytes= */ 1 << 30,
-              FaultRates.NONE));
+      super(createConfiguration(siteCount));
       insertKeyThrough(1);
     }
 

@@ -3,6 +3,8 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand;
+import io.lineal.core.SiteCondition;
 import io.lineal.core.SiteCondition.State;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.SiteSet;
@@ -97,6 +99,52 @@ class UnconfirmedSiteScenarioTest {
       assertThat(getOwnSequence(0)).isEqualTo(sequence);
       heal.run();
       assertThat(awaitVersion(write)).isEqualTo(4);
+    }
+  }
+
+  /** The disks of site 0 may be copies from before site 1 joined, and site 1 may serve. */
+  @Nested
+  class OnlyServingSite extends ScriptedScenario {
+    OnlyServingSite() {
+      super(ConfirmationScenarioTest.createConfiguration(1));
+      liveness.checkConvergence();
+      awaitVersion(update(0, KEY, "name"));
+    }
+
+    @Test
+    void waitsForAListedSiteThatItsLogLacks() {
+      int newSite = cluster.addSite(2);
+      cluster.getNodes(newSite).forEach(Node::crash);
+
+      assertRestartAwaitsSite(newSite);
+
+      cluster.getNodes(newSite).forEach(Node::start);
+      awaitVersion(update(0, KEY, "name"));
+    }
+
+    @Test
+    void waitsForASiteThatItsLogHasAsJoining() {
+      int newSite = cluster.siteChanger.addSite(2);
+      waitUntil(() -> cluster.timelines.getMembership(0).getMember(newSite).isKnown());
+      cluster.getNodes(newSite).forEach(Node::crash);
+
+      assertRestartAwaitsSite(newSite);
+
+      assertThat(cluster.timelines.getMembership(0).getMember(newSite).phase())
+          .isEqualTo(Member.Phase.JOINING);
+      cluster.selectLeader(0).run(replica -> replica.handleCommand(new SiteCommand.Confirm()));
+      awaitVersion(update(0, KEY, "name"));
+    }
+
+    private void assertRestartAwaitsSite(int site) {
+      environment.loop.runFor(SECOND);
+      cluster.getNodes(0).forEach(Node::crash);
+      cluster.getNodes(0).forEach(Node::start);
+      environment.loop.runFor(10 * SECOND);
+
+      SiteCondition condition = cluster.selectLeader(0).getStatus().siteCondition();
+      assertThat(condition.state()).isEqualTo(State.UNCONFIRMED);
+      assertThat(condition.awaitedSites()).containsExactly(site);
     }
   }
 

@@ -83,7 +83,7 @@ public final class IncarnationGuard {
 
   /** F11: returns the sites whose answer would count toward the confirmation. */
   public List<Integer> listAwaitedSites() {
-    return getVoters().filter(site -> !hasAnswered(site)).toList();
+    return getVoters().filter(site -> !hasAnswered(site)).union(getSilentNewSites()).toList();
   }
 
   /** F11: takes the word of the operator, or of a confirmed replica of this site. */
@@ -201,6 +201,7 @@ public final class IncarnationGuard {
    */
   private boolean isConfirmedByAnswers() {
     return hasQuorum()
+        && getSilentNewSites().isEmpty()
         && (listAwaitedSites().isEmpty()
             || clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS)
         && answersBySite.values().stream().noneMatch(this::isAheadOfReplica);
@@ -250,6 +251,22 @@ public final class IncarnationGuard {
         .filter(
             site -> joinedSites.contains(site) || (!joinedSites.isEmpty() && mayHaveJoined(site)))
         .filter(site -> !hasReportedOwnRemoval(site));
+  }
+
+  /**
+   * F12: returns the listed sites that have not answered, if the log has no voter. The log may be a
+   * copy from before they joined, and no voter would report that.
+   */
+  private SiteSet getSilentNewSites() {
+    if (!replica.state().isServing() || !getVoters().isEmpty()) {
+      return SiteSet.EMPTY;
+    }
+    Membership membership = replica.state().getMembership();
+    return runtime
+        .transport()
+        .getListedSites()
+        .without(runtime.getSite())
+        .filter(site -> membership.getMember(site).isActive() && !answersBySite.containsKey(site));
   }
 
   /** A removed site is told of no later takeover. This log may lack the removal. */

@@ -1,5 +1,6 @@
 package io.lineal.core.spi;
 
+import io.lineal.core.format.SiteSet;
 import java.util.List;
 
 /**
@@ -42,6 +43,14 @@ public interface Transport {
    * site that is unknown or removed has none.
    */
   List<Integer> getReplicaNodes(int site);
+
+  /**
+   * F12: returns the sites that the placement or the configuration lists, even if they have not
+   * been added or their nodes are unknown.
+   */
+  default SiteSet getListedSites() {
+    return SiteSet.select(site -> !getReplicaNodes(site).isEmpty());
+  }
 
   /**
    * H4: returns the time since another node of this site last announced that it leads this

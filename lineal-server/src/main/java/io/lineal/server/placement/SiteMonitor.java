@@ -4,6 +4,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.wire.PeerFrame;
@@ -67,6 +68,19 @@ public final class SiteMonitor {
   /** May be called on any thread. */
   public SiteView getView() {
     return view;
+  }
+
+  /**
+   * See {@link Transport#getListedSites}. The configuration counts only for IDs that the placement
+   * has not reached, since it may still list a removed site. May be called on any thread.
+   */
+  public SiteSet getListedSites() {
+    List<String> registeredNames = view.placement().siteNames();
+    List<String> configuredNames = config.getSiteNames();
+    return SiteSet.select(
+        site ->
+            SiteNames.hasSite(
+                site < registeredNames.size() ? registeredNames : configuredNames, site));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lineal.server.replica;
 
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
@@ -39,6 +40,11 @@ record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
   @Override
   public List<Integer> getReplicaNodes(int site) {
     return monitor.getView().getReplicaNodes(site, partition);
+  }
+
+  @Override
+  public SiteSet getListedSites() {
+    return monitor.getListedSites();
   }
 
   @Override
