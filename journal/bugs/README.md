@@ -26,7 +26,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
 | [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
-| [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | partly fixed |
 | [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | partly fixed |
 | [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | partly fixed |
 | [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | partly fixed |
@@ -173,6 +172,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [201](201-resumed-queue-node-is-ready.md) | A resumed queue node is ready without a quorum | fixed |
 | [202](202-full-journals-stop-a-site.md) | A site whose journals have filled never accepts writes again | fixed |
 | [203](203-direct-io-fallback.md) | The journal falls back to the page cache after any error | refuted |
+| [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | fixed |
 | [205](205-zookeeper-keeps-500-large-changes.md) | ZooKeeper's last 500 changes can fill a queue node's heap | fixed |
 | [207](207-drain-keeps-dead-holder.md) | A drain shrinks logs onto a dead queue node | fixed |
 | [208](208-growth-puts-majority-on-one-host.md) | More queue nodes put a majority of the copies and votes on one host | fixed |

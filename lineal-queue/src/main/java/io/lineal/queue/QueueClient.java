@@ -90,6 +90,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
         throw QueueMismatchException.forLostQueue(
             "it is empty, but this node has used queue ID " + rememberedQueueId);
       }
+      QueueLayout.checkNewSite(configuredNodes);
       checkAllNodesReady();
       byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode();
       metadata.compareAndSet(SiteRecord.PATH, MetadataStore.ABSENT, proposal, deadline);
@@ -202,10 +203,10 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     return metadata.getSite();
   }
 
-  /** See {@link SharedValue#update}. */
+  /** See {@link SharedValue#update}, and {@link QueueLayout#checkChange} for a refusal. */
   public QueueMembership updateMembership(UnaryOperator<QueueMembership> change)
       throws IOException {
-    return membership.update(change);
+    return membership.update(current -> QueueLayout.checkChange(current, change.apply(current)));
   }
 
   /**

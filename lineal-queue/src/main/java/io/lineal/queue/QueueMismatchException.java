@@ -1,6 +1,9 @@
 package io.lineal.queue;
 
-/** The queue belongs to another cluster or site, or has lost its data (F8). A retry cannot help. */
+/**
+ * The queue belongs to another cluster or site, has lost its data (F8), or cannot be created on its
+ * configured hosts. A retry cannot help.
+ */
 public final class QueueMismatchException extends Exception {
   private static final long serialVersionUID = 1;
 

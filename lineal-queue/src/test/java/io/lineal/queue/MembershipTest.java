@@ -72,6 +72,33 @@ final class MembershipTest {
     }
   }
 
+  /** The added nodes never start. */
+  @Test
+  void refusesAnAdditionThatLeavesThreeOfFiveNodesOnOneOfThreeHosts() throws Exception {
+    try (TestSite site = new TestSite(directory, 3)) {
+      site.startAll();
+      QueueClient client = site.joinClient();
+      QueueNodeAddress fourth = changeHost(site.addAddress(), "127.0.0.2");
+      QueueNodeAddress fifth = changeHost(site.addAddress(), "127.0.0.3");
+      client.updateMembership(current -> current.addNode(fourth));
+
+      assertThatThrownBy(() -> client.updateMembership(current -> current.addNode(fifth)))
+          .hasMessageContaining("would have 3 of the site's 5 queue nodes");
+
+      assertThat(client.refreshMembership().members()).hasSize(4);
+    }
+  }
+
+  private static QueueNodeAddress changeHost(QueueNodeAddress node, String host) {
+    return new QueueNodeAddress(
+        host,
+        node.bookiePort(),
+        node.zooKeeperPort(),
+        node.quorumPort(),
+        node.electionPort(),
+        node.repairPort());
+  }
+
   @Test
   void spreadsLogsOverFourNodesAndRestoresAWipedObserver() throws Exception {
     try (TestSite site = new TestSite(directory, 4)) {

@@ -17,7 +17,7 @@ final class QueuePlannerTest {
   private List<QueueNodeAddress> nodes = createNodes(0, 0, 1, 1, 2, 2);
   private Set<QueueNodeAddress> downNodes = Set.of();
 
-  private static List<QueueNodeAddress> createNodes(int... hostNumbers) {
+  static List<QueueNodeAddress> createNodes(int... hostNumbers) {
     return IntStream.range(0, hostNumbers.length)
         .mapToObj(
             index ->
@@ -225,18 +225,6 @@ final class QueuePlannerTest {
     nodes = createNodes(0, 1, 2, 0, 0, 0);
 
     assertOneCopyPerHost(applySteps(QueueMembership.createInitial(1, nodes, 1)));
-  }
-
-  /** Five copies would survive any two nodes, but not the first host. No layout survives both. */
-  @Test
-  @ExpectedToFail(
-      value = "Bug 204: two of five nodes hold a majority of a log if one host has three nodes",
-      withExceptions = AssertionError.class)
-  void siteThatHasGrownOnOneHostSurvivesAnyTwoNodes() {
-    nodes = createNodes(0, 1, 2, 0, 0);
-    QueueMembership membership = QueueMembership.createInitial(1, nodes.subList(0, 3), 1);
-
-    assertCopyCount(applySteps(membership.addNode(nodes.get(3)).addNode(nodes.get(4))), 5);
   }
 
   @Test
