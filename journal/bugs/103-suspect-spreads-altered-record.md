@@ -37,11 +37,15 @@ the healthy copy was replaced, and `verify --repair` deleted the last right one.
 
 **Fourth fix: rebuilds, feeds and restarts.** These three were limits. I reproduced each in the simulator, and the first also on separate processes: with 40 altered records at one of three sites, 52 of 80 reads after a rebuild were wrong before the fix, and none after it.
 
-- A rebuild reissued a record that it had taken from a suspect, which replaced the content at all six replicas. It now audits every record with two other sites first (`RebuildAuditor`), eight slot ranges at a time.
+- A rebuild reissued a record that it had taken from a suspect, which replaced the content at all six replicas. It now audits every record with two other sites first (`ReissueAuditor`), eight slot ranges at a time.
   A range that gets no page for 20 s is skipped, because a salvage has no readable witness, and would wait for ever. Having the receivers keep their own content was rejected: a reissue does not name its previous version, and a wrong guess would drop a write.
 - The feed event of an unchecked write had the suspect's whole record, at every site. A replica whose own result differs now delivers only the written fields, as an update (`DisputedMutations`).
   Delivering its own result was rejected: it cannot tell which of the two is the suspect, so that would only move the wrong event to another feed.
 - A restart forgot an unfinished audit. The checkpoint now records it.
+
+**Fifth fix: takeovers.** In the simulator, a finalizer with an altered record raised it above imports that were lost by reference, and every survivor then copied it. The finalizer now runs the same audit first, over just the records that it will reissue.
+Its stall timeout is 8 s instead of 20 s. That fits into the 11 s that a takeover waits anyway, so silent witnesses cannot break P26. The price is that a takeover which raises all records also scans them at two witnesses first; I did not measure that.
+The gain is narrow. With three sites only one witness survives, and without imports by reference the reissue covers only records of unfinished copies, which a majority seldom has. Both still need a checksum in each record.
 
 A majority at one site decided a dispute, which is [bug 310](310-one-site-decides-a-dispute.md).
 
@@ -52,12 +56,11 @@ A majority at one site decided a dispute, which is [bug 310](310-one-site-decide
 | A replica serves a copied record until its audit reaches it | It could otherwise not become readable at a cut-off site (N3, G16) | `standbyIsNotReadableWithAnUnauditedCopy` |
 | With one or two sites, an audit only logs an error | The replicas of one site may share a copy; the version without that rule is described above | `standbyOfOneOfTwoSitesKeepsNoAlteredCopy` |
 | An audit skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6) | Not attempted | None |
-| A rebuild spreads the record if no majority at two other sites decides: with two sites, with three sites of one replica, or without witnesses | Nothing tells the right content, and the master must have one | `rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect` |
+| A rebuild or a takeover spreads the record if no majority at two other sites decides: with one other site, with two of one replica, or without witnesses | Nothing tells the right content, and the master must have one | `rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect` |
 | The feed has the suspect's whole record if the record expires, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event has no expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfAnExpiringRecordHasNoAlteredField`, for the first case |
 | A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | G16 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
 
 By a model tester's reading, votes count towards a rebuild's 20 s without progress, so four undecided keys in one page end the audit of their range. That has no test, and no fix was attempted.
-A takeover's reissue is not audited either. It covers records that only some survivors have, or logs by reference.
 
 **Cost.** One round trip within the site for those writes, shared by the writes of a key that overlap. In one run on a loaded machine, a sequential `HINCRBY` took 0.9 ms more than an `HSET`, and 0.1 ms more before.
 Every replica now reads the record from its disk for such a write, if it is not cached; that includes the moves of a drain, and I did not measure it. Plain updates, replacements and deletes pay nothing.
@@ -67,5 +70,5 @@ A write no longer heals an altered replica at another site. Without a standby, e
 An audit reads the copied records again at the receiver and at one or two witnesses, at most 256 KiB per round trip and partition. A rebuild scans all records twice more, and once at each of two other sites, with 2 MiB in flight to each; I did not measure that. There are four new peer messages, and a new optional part of a mutation.
 
 **Tests.** `AlteredRecordScenarioTest`: updates, moves and increments with the standby down, at a cut-off site, with a standby that shares the damage, with an altered standby, and a dispute that no third replica decides; copies to a standby and to a rebuilt site. `DerivationTest`.
-`rebuildReissuesNoRecordOfASuspect`, the two tests of feed events and `standbyAuditsItsCopyAfterARestart` failed before the fourth fix; `rebuildEndsIfNoWitnessAnswers` guards its wait.
+`rebuildReissuesNoRecordOfASuspect`, the two tests of feed events and `standbyAuditsItsCopyAfterARestart` failed before the fourth fix; `rebuildEndsIfNoWitnessAnswers` guards its wait. `TakeoverScenarioTest.takeoverReissuesNoRecordOfASuspect` failed before the fifth.
 `ExpiryScenarioTest` expected a lone master to delete without a request. It now expects that of a cut-off site with a standby, and of a lone master at a `LATEST` read.

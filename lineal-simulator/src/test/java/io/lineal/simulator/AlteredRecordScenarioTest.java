@@ -483,7 +483,15 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   private static boolean hasAlteredField(Node node) {
-    return new String(requireNonNull(node.getDisk().getValue(KEY)), ISO_8859_1).contains("valve");
+    return hasAlteredField(node, KEY);
+  }
+
+  static boolean hasAlteredField(Node node, Key key) {
+    return new String(requireNonNull(node.getDisk().getValue(key)), ISO_8859_1).contains("valve");
+  }
+
+  static void alterField(Node node, Key key) {
+    node.getDisk().putValue(key, alterField(requireNonNull(node.getDisk().getValue(key))));
   }
 
   /** They fill several pages, and exceed the leader's history. */

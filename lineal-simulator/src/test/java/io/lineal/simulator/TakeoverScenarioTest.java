@@ -196,6 +196,28 @@ class TakeoverScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(update(3, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
   }
 
+  /** C11: the finalizer raises every record of the lost site, and all replicas then copy it. */
+  @Test
+  void takeoverReissuesNoRecordOfASuspect() {
+    awaitVersion(update(0, OTHER_KEY, "password"));
+    liveness.checkConvergence();
+    loseWritesExceptAtStandbyOf(3, /* nextMasterSite= */ 0);
+    cluster.nodes.forEach(Node::markSuspect);
+    for (Node node : cluster.getNodes(1)) {
+      AlteredRecordScenarioTest.alterField(node, OTHER_KEY);
+    }
+
+    takeOver(0);
+    cluster.getNodes(3).getLast().getProcess().resume();
+    environment.loop.runFor(120 * SECOND);
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.RAISE_ABOVE_LOST_IMPORTS);
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node.site != 0)
+        .filteredOn(node -> AlteredRecordScenarioTest.hasAlteredField(node, OTHER_KEY))
+        .isEmpty();
+  }
+
   @Test
   void standbyHidesALostInsertWhileItIsOnItsDisk() {
     loseWritesExceptAtStandbyOfSiteOne();

@@ -69,7 +69,7 @@ public final class CopyAuditor {
 
   public void handleMessage(int node, Message message) {
     if (message instanceof AuditRequest request) {
-      if (scanCountsByNode.getOrDefault(node, 0) < RebuildAuditor.RANGE_COUNT) {
+      if (scanCountsByNode.getOrDefault(node, 0) < ReissueAuditor.RANGE_COUNT) {
         scanCountsByNode.merge(node, 1, Integer::sum);
         AuditPass.scanPage(
             replica, request.base(), request.from(), page -> sendPage(node, request, page));

@@ -1,6 +1,6 @@
 package io.lineal.core.membership;
 
-import io.lineal.core.catchup.RebuildAuditor;
+import io.lineal.core.catchup.ReissueAuditor;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LostRange;
@@ -19,8 +19,8 @@ import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * logged, so a later leader starts again.
  */
 final class Rebuilder {
+  private static final Duration AUDIT_STALL_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
 
   private static final long UNKNOWN_POSITION = Long.MAX_VALUE;
@@ -46,7 +48,7 @@ final class Rebuilder {
   private final List<RemoteSite> sites;
   private final List<RemoteSite> unmergedSites = new ArrayList<>();
   private final Member member;
-  private final RebuildAuditor auditor;
+  private final ReissueAuditor auditor;
   private final PartitionWalk reissue;
   private final SalvagePolicy salvagePolicy;
   private Phase phase = Phase.SEALING;
@@ -107,7 +109,7 @@ final class Rebuilder {
     this.sites = replication.getSites();
 
     this.member = membership.getOwnMember();
-    this.auditor = new RebuildAuditor(replica, repairer);
+    this.auditor = new ReissueAuditor(replica, repairer, AUDIT_STALL_TIMEOUT);
     this.reissue =
         new PartitionWalk(
             replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
@@ -251,12 +253,7 @@ final class Rebuilder {
         salvagePolicy.createLostRanges(merged).stream()
             .filter(range -> salvaging || salvagePolicy.hasReissuedRecord(range))
             .toList();
-    auditor.startAudit(
-        sites.stream()
-            .filter(site -> site.getMember().isServing())
-            .sorted(Comparator.comparing(site -> !site.isReachable()))
-            .map(RemoteSite::getSite)
-            .toList());
+    auditor.startAudit(sites, new SequenceVector());
     phase = Phase.REISSUING;
   }
 

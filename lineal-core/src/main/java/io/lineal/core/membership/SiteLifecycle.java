@@ -67,7 +67,8 @@ public final class SiteLifecycle {
     this.addition = new SiteAddition(replica, membership, replication.getSites());
     this.removal = new SiteRemoval(replica, membership, replication.getSites());
     this.takeover =
-        new SiteTakeover(replica, commitLog, lease, membership, replication, moveSubmitter);
+        new SiteTakeover(
+            replica, commitLog, lease, membership, replication, repairer, moveSubmitter);
     this.purge = new TombstonePurge(replica, commitLog, membership, replication);
     this.loneSiteSalvage = new LoneSiteSalvage(replica, commitLog, replication);
     membership.setChangeListener(replication::updateSites);
@@ -97,11 +98,12 @@ public final class SiteLifecycle {
     }
   }
 
-  /** C11: passes a page of digests, or a voter's record, to the audit of a rebuild. */
+  /** C11: passes a page of digests, or a voter's record, to the audit of a reissue. */
   public void handleAuditMessage(int node, Message message) {
     if (rebuilder != null) {
       rebuilder.handleAuditMessage(node, message);
     }
+    takeover.handleAuditMessage(node, message);
   }
 
   public List<PrefixStatus> describePrefixes() {

@@ -11,6 +11,8 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message;
+import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
@@ -28,6 +30,7 @@ final class SiteTakeover {
   private final Lease lease;
   private final MembershipController membership;
   private final Replication replication;
+  private final RecordRepairer repairer;
   private final MoveSubmitter moveSubmitter;
   private final FenceProposer proposer;
   private @Nullable StreamFinalizer finalizer;
@@ -39,6 +42,7 @@ final class SiteTakeover {
       Lease lease,
       MembershipController membership,
       Replication replication,
+      RecordRepairer repairer,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
     this.runtime = replica.runtime();
@@ -46,6 +50,7 @@ final class SiteTakeover {
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
+    this.repairer = repairer;
     this.moveSubmitter = moveSubmitter;
     this.proposer = new FenceProposer(replica, membership, replication);
   }
@@ -56,6 +61,12 @@ final class SiteTakeover {
 
   void checkCommand(SiteSet lostSites) {
     var _ = proposer.checkFence(lostSites);
+  }
+
+  void handleAuditMessage(int node, Message message) {
+    if (finalizer != null) {
+      finalizer.handleAuditMessage(node, message);
+    }
   }
 
   void tick() {
@@ -75,7 +86,8 @@ final class SiteTakeover {
     } else if (pending.getSuccession().selectFinalizer(runtime.settings().partition())
         == runtime.getSite()) {
       if (finalizer == null) {
-        finalizer = new StreamFinalizer(replica, commitLog, membership, replication, proposer);
+        finalizer =
+            new StreamFinalizer(replica, commitLog, membership, replication, proposer, repairer);
       }
       finalizer.tick();
     }

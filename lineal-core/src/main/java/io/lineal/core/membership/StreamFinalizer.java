@@ -1,5 +1,6 @@
 package io.lineal.core.membership;
 
+import io.lineal.core.catchup.ReissueAuditor;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
@@ -7,11 +8,14 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
+import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.RecoveryStatus;
+import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class StreamFinalizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFinalizer.class);
 
+  /** Shorter than the wait for the last retries (T1), so silent witnesses delay no takeover. */
+  private static final Duration AUDIT_STALL_TIMEOUT = Duration.ofSeconds(8);
+
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
@@ -35,6 +42,7 @@ final class StreamFinalizer {
   private final Replication replication;
   private final FenceProposer proposer;
   private final SiteCopyCoordinator copier;
+  private final ReissueAuditor auditor;
   private final SalvagePolicy salvagePolicy;
   private final Membership initial;
   private final SiteSet fencedSites;
@@ -69,7 +77,8 @@ final class StreamFinalizer {
       CommitLog commitLog,
       MembershipController membership,
       Replication replication,
-      FenceProposer proposer) {
+      FenceProposer proposer,
+      RecordRepairer repairer) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
@@ -77,6 +86,7 @@ final class StreamFinalizer {
     this.replication = replication;
     this.proposer = proposer;
     this.copier = replication.getSiteCopier();
+    this.auditor = new ReissueAuditor(replica, repairer, AUDIT_STALL_TIMEOUT);
     this.salvagePolicy = new SalvagePolicy(replica, membership, replication.getSites());
     this.initial = membership.getPending();
     this.fencedSites = initial.getSuccession().getFencedSites();
@@ -101,6 +111,10 @@ final class StreamFinalizer {
                     || (unmergedSites.contains(site) && needsMerge(site)))
         .map(RemoteSite::getSite)
         .toList();
+  }
+
+  void handleAuditMessage(int node, Message message) {
+    auditor.handleMessage(node, message);
   }
 
   void tick() {
@@ -241,6 +255,8 @@ final class StreamFinalizer {
       if (lacksImports) {
         setPendingRanges(ranges);
       }
+      auditor.startAudit(
+          replication.getSites(), lacksImports ? new SequenceVector() : getCursor().copy());
       reissue =
           new TakeoverReissue(
               replica,
@@ -293,7 +309,8 @@ final class StreamFinalizer {
     if (!isDurable) {
       replica.requestCheckpoint();
     }
-    if (reissue != null) {
+    auditor.tick();
+    if (reissue != null && auditor.isFinished()) {
       reissue.step();
     }
     if (isDurable && (reissue == null || reissue.isFinished()) && haveRetriesExpired()) {

@@ -6,53 +6,66 @@ import io.lineal.core.message.Message;
 import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * C11: compares the records of a rebuilding leader with two other sites, of which at most one was
- * the source of a record. The reissue that follows replaces the content of every replica, so no
- * later audit could repair an altered one.
+ * C11: compares the records that a rebuild or a takeover reissues with two other sites, of which at
+ * most one was the source of a record. The reissue that follows replaces the content of every
+ * replica, so no later audit could repair an altered one.
  */
-public final class RebuildAuditor {
-  /** The pages in flight to each witness, since the rebuild waits for them. */
+public final class ReissueAuditor {
+  /** The pages in flight to each witness, since the reissue waits for them. */
   static final int RANGE_COUNT = 8;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(RebuildAuditor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReissueAuditor.class);
 
   private static final int WITNESS_SITE_COUNT = 2;
-
-  /** A replica that is not readable serves no page, and may be waiting for this rebuild. */
-  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final RecordRepairer repairer;
+  private final long stallTimeoutNanos;
   private final List<AuditPass> passes = new ArrayList<>();
   private int startedPassCount;
 
   /** Counts down, whereas the IDs of {@link CopyAuditor} count up from the same value. */
   private long requestId;
 
-  public RebuildAuditor(ReplicaView replica, RecordRepairer repairer) {
+  /**
+   * A slot range that gets no page for {@code stallTimeout} is skipped: a replica that is not
+   * readable serves none, and may be waiting for the reissue.
+   */
+  public ReissueAuditor(ReplicaView replica, RecordRepairer repairer, Duration stallTimeout) {
+    this.stallTimeoutNanos = stallTimeout.toNanos();
     this.replica = replica;
     this.runtime = replica.runtime();
     this.repairer = repairer;
     this.requestId = runtime.settings().startId();
   }
 
-  /** Asks the first two {@code servingSites}. With fewer, no vote could decide a difference. */
-  public void startAudit(List<Integer> servingSites) {
+  /**
+   * Audits the records that {@code base} does not cover, with two of {@code sites} that serve. With
+   * fewer, no vote could decide a difference.
+   */
+  public void startAudit(List<RemoteSite> sites, SequenceVector base) {
+    List<Integer> servingSites =
+        sites.stream()
+            .filter(site -> site.getMember().isServing())
+            .sorted(Comparator.comparing(site -> !site.isReachable()))
+            .map(RemoteSite::getSite)
+            .toList();
     if (servingSites.size() < WITNESS_SITE_COUNT) {
       return;
     }
     for (int site : servingSites.subList(0, WITNESS_SITE_COUNT)) {
       for (SlotRange slots : runtime.getSlots().split(RANGE_COUNT)) {
-        passes.add(
-            new AuditPass(replica, repairer, new SequenceVector(), slots, createPeers(site)));
+        passes.add(new AuditPass(replica, repairer, base, slots, createPeers(site)));
       }
     }
     startedPassCount = passes.size();
@@ -71,10 +84,9 @@ public final class RebuildAuditor {
   public void tick() {
     passes.forEach(AuditPass::tick);
     passes.removeIf(AuditPass::isFinished);
-    if (passes.removeIf(
-        pass -> runtime.hasReached(pass.getLastPageNanos() + STALL_TIMEOUT_NANOS))) {
+    if (passes.removeIf(pass -> runtime.hasReached(pass.getLastPageNanos() + stallTimeoutNanos))) {
       LOGGER.warn(
-          "Partition {} is rebuilt from records that it could not compare with two other sites",
+          "Partition {} reissues records that it could not compare with two other sites",
           runtime.settings().partition());
     }
   }
