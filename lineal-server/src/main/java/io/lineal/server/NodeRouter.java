@@ -117,6 +117,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
                 site -> SiteNames.getName(monitor.getView().placement().siteNames(), site)),
             directory.getMonitoringEvents(),
             new NodeExpiryClock(),
+            directory.getClockSynchronization(),
             directory.getFormatLevel(),
             NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);

@@ -149,17 +149,19 @@ public final class StorageNode implements AutoCloseable {
     warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
     startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);
     resources.add(() -> router.getReplicas().stop(STOP_TIMEOUT));
-    Thread starter =
-        Thread.ofPlatform()
-            .daemon()
-            .name("placement")
-            .start(() -> runReplicas(queue, directory, services));
+    startThread("clock-sync", directory.getClockSynchronization()::pollUntilSynchronized);
+    startThread("placement", () -> runReplicas(queue, directory, services));
+    LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
+  }
+
+  /** {@link #close} interrupts the thread. */
+  private void startThread(String name, Runnable task) {
+    Thread thread = Thread.ofPlatform().daemon().name(name).start(task);
     resources.add(
         () -> {
-          starter.interrupt();
-          var _ = starter.join(STOP_TIMEOUT);
+          thread.interrupt();
+          var _ = thread.join(STOP_TIMEOUT);
         });
-    LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
   }
 
   private void startFrontend(

@@ -217,6 +217,66 @@ class ExpiryScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void updateDeletesNothingWhileMostClocksAreAheadAndAwaitSync(int synchronizedSiteCount) {
+    cluster.timelines.expiryChecker.allowHidingAtLatest();
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    restartNodes(cluster.nodes, /* errorMillis= */ 0);
+    for (int site = 0; site < 3 - synchronizedSiteCount; site++) {
+      restartAwaitingSync(cluster.getNodes(site), YEAR_MILLIS);
+    }
+    runSeconds(10);
+
+    Client.Call call = update(0, KEY, "name");
+    runSeconds(3);
+    cluster.nodes.forEach(ExpiryScenarioTest::synchronizeClock);
+
+    assertThat(awaitVersion(call)).isEqualTo(2);
+    runSeconds(10);
+    checkRecordsExpireOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void timeToLiveEndsOnTimeIfOneOfTwoSitesIsAheadAndAwaitsSync(int wrongSite) {
+    cluster.timelines.expiryChecker.setStepTolerance(2 * YEAR_MILLIS);
+    var _ = cluster.network.isolateSite(2);
+    restartAwaitingSync(cluster.getNodes(wrongSite), YEAR_MILLIS);
+    restartNodes(cluster.getNodes(1 - wrongSite), /* errorMillis= */ 0);
+    runSeconds(10);
+
+    insertExpiring(KEY, 1);
+    runSeconds(TTL_SECONDS);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  /** The time servers are unreachable, and the hosts reboot one at a time. */
+  @Test
+  void clocksThatAllAwaitSyncKeepTheTimeThatTheyAdopted() {
+    for (Node node : List.copyOf(cluster.nodes)) {
+      // Until its first pong, a process has no other clock than its own.
+      cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+      restartAwaitingSync(List.of(node), YEAR_MILLIS);
+      runSeconds(2);
+      cluster.timelines.expiryChecker.setStepTolerance(1000);
+      runSeconds(8);
+    }
+
+    checkRecordsExpireOnTime();
+  }
+
+  private static void restartAwaitingSync(List<Node> nodes, long errorMillis) {
+    restartNodes(nodes, errorMillis);
+    nodes.forEach(node -> node.getProcess().setWallClockAwaitingSync(true));
+  }
+
+  private static void synchronizeClock(Node node) {
+    node.setExpiryClockError(0);
+    node.getProcess().setWallClockAwaitingSync(false);
+  }
+
   @Test
   void firstStartOnAnOlderLogWithAClockThatIsAheadDeletesNothing() {
     cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);

@@ -43,6 +43,7 @@ final class SimulatedProcess implements Scheduler {
 
   private long expiryClockErrorMillis;
   private long reportedClockErrorMillis;
+  private boolean isWallClockAwaitingSync;
 
   SimulatedProcess(Environment environment, long wallOriginMillis) {
     this.environment = environment;
@@ -105,6 +106,15 @@ final class SimulatedProcess implements Scheduler {
   /** Steps {@link #getWallMillis}. The checks of writes need it to be right. */
   void setReportedClockError(long millis) {
     reportedClockErrorMillis = millis;
+  }
+
+  @Override
+  public boolean isWallClockAwaitingSync() {
+    return isWallClockAwaitingSync;
+  }
+
+  void setWallClockAwaitingSync(boolean isAwaiting) {
+    isWallClockAwaitingSync = isAwaiting;
   }
 
   void setExpiryClockError(long millis) {

@@ -3,6 +3,7 @@ package io.lineal.core.message;
 /**
  * E4: one replica's clocks, as it reports them to its peers.
  *
+ * @param wallMillis its wall clock, or {@link #UNKNOWN} while that awaits its time daemon
  * @param confirmedMillis its expiry clock, or {@link #UNKNOWN} while that is unconfirmed
  * @param deletionLimitMillis its deletion limit (E6), or {@link #UNKNOWN}
  */

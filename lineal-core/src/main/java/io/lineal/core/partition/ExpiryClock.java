@@ -6,6 +6,7 @@ import io.lineal.core.message.ClockReading;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.RecordFormat;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * twice the monotonic clock, so even a step of every wall clock deletes nothing at once.
  *
  * <p>A new clock is <em>unconfirmed</em>, until it has adopted a peer's confirmed one or most sites
- * agree on the time.
+ * agree on the time. A wall clock that awaits its time daemon has no vote.
  */
 public final class ExpiryClock {
   /** A wall clock that is wrong by no more than this is used as it is. */
@@ -48,6 +49,7 @@ public final class ExpiryClock {
   private boolean confirmed;
   private boolean reportedDifference;
   private boolean hasOtherSites;
+  private boolean wasAwaitingSync;
 
   public ExpiryClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -98,9 +100,12 @@ public final class ExpiryClock {
   /**
    * E6: returns true if a request may have a record with {@code expiryMillis} deleted. An
    * unconfirmed clock can be wrong about how long the outage was, but has measured the time since.
+   * A wall clock that awaits its time daemon does not even tell which records the start preceded.
    */
   public boolean mayDeleteOnRequest(long expiryMillis) {
-    return confirmed || expiryMillis > startWallMillis || expiryMillis <= getDeletionLimitMillis();
+    return confirmed
+        || (expiryMillis > startWallMillis && !scheduler.isWallClockAwaitingSync())
+        || expiryMillis <= getDeletionLimitMillis();
   }
 
   /**
@@ -147,7 +152,7 @@ public final class ExpiryClock {
 
   public ClockReading createReading() {
     return new ClockReading(
-        scheduler.getExpiryWallMillis(),
+        scheduler.isWallClockAwaitingSync() ? UNKNOWN : scheduler.getExpiryWallMillis(),
         confirmed ? getSlewedMillis() : UNKNOWN,
         getStoredLimitMillis());
   }
@@ -205,7 +210,10 @@ public final class ExpiryClock {
     boolean countsSites = otherSiteCount > 0;
     long agreeingCount =
         peers.countAgreeing(countsSites, medianMillis - uptimeMillis)
-            + (PeerClocks.mayAgree(medianMillis, scheduler.getExpiryWallMillis()) ? 1 : 0);
+            + (!scheduler.isWallClockAwaitingSync()
+                    && PeerClocks.mayAgree(medianMillis, scheduler.getExpiryWallMillis())
+                ? 1
+                : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
       confirmTime(medianMillis);
     } else if (isBehindLimit(medianMillis) && !isBehindLimit(computeUpperMedian())) {
@@ -227,6 +235,12 @@ public final class ExpiryClock {
   public void tick() {
     long elapsedMillis = getUptimeMillis() - tickUptimeMillis;
     long medianMillis = computeLowerMedian();
+    boolean isAwaitingSync = scheduler.isWallClockAwaitingSync();
+    if (!confirmed && (isAwaitingSync || wasAwaitingSync)) {
+      // The time so far is from a wall clock without a vote, so there is nothing to slew from.
+      slewedMillis = medianMillis - elapsedMillis;
+    }
+    wasAwaitingSync = isAwaitingSync;
     slewedMillis =
         Math.clamp(
             medianMillis,
@@ -287,8 +301,18 @@ public final class ExpiryClock {
       return PeerClocks.isNear(wallMillis, getSlewedMillis()) ? wallMillis : getSlewedMillis();
     }
     return peers.computeMedian(
-        confirmed ? getSlewedMillis() : boundMillis,
-        scheduler.getExpiryWallMillis(),
-        getUptimeMillis());
+        confirmed ? getSlewedMillis() : boundMillis, getOwnVoteMillis(), getUptimeMillis());
+  }
+
+  /** Returns the wall clock or, while that has no vote, a time that changes no median. */
+  private long getOwnVoteMillis() {
+    if (!scheduler.isWallClockAwaitingSync()) {
+      return scheduler.getExpiryWallMillis();
+    }
+    OptionalLong offset = peers.findMedianOffset();
+    if (offset.isPresent()) {
+      return getUptimeMillis() + offset.getAsLong();
+    }
+    return confirmed ? getSlewedMillis() : scheduler.getExpiryWallMillis();
   }
 }

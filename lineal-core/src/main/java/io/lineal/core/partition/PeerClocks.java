@@ -37,7 +37,7 @@ final class PeerClocks {
         .put(peer, new Sample(reading, uptimeMillis));
     // A replica that is cut off keeps the last readings of the other sites.
     if (!isLocal) {
-      hasReadOtherSite = true;
+      hasReadOtherSite |= reading.wallMillis() != ClockReading.UNKNOWN;
       samplesByOtherSite.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
     }
     samplesByLocalNode.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
@@ -77,6 +77,13 @@ final class PeerClocks {
         .count();
   }
 
+  /** Returns the lower median of the votes, minus the uptime. */
+  OptionalLong findMedianOffset() {
+    return offsets.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(offsets[(offsets.length - 1) / 2]);
+  }
+
   /** Returns the latest of the peers' confirmed expiry clocks, minus the uptime. */
   OptionalLong findConfirmedOffset() {
     return Stream.of(samplesByOtherSite, samplesByLocalNode)
@@ -109,7 +116,9 @@ final class PeerClocks {
   }
 
   private static LongStream listWallOffsets(Map<Integer, Sample> samples) {
-    return samples.values().stream().mapToLong(Sample::getWallOffset);
+    return samples.values().stream()
+        .filter(sample -> sample.reading.wallMillis() != ClockReading.UNKNOWN)
+        .mapToLong(Sample::getWallOffset);
   }
 
   /** Two clocks can err in opposite directions. */

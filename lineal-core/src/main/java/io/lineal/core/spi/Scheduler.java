@@ -33,6 +33,14 @@ public interface Scheduler extends Executor {
     return getWallMillis();
   }
 
+  /**
+   * E4: returns true while a time daemon is expected to set the wall clock, and has not since this
+   * process started.
+   */
+  default boolean isWallClockAwaitingSync() {
+    return false;
+  }
+
   /** Runs {@code task} after the input that has already arrived, which lets work form batches. */
   @Override
   void execute(Runnable task);

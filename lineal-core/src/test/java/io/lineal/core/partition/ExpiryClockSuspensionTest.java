@@ -42,6 +42,11 @@ class ExpiryClockSuspensionTest {
         Proxy.newProxyInstance(
             Scheduler.class.getClassLoader(),
             new Class<?>[] {Scheduler.class},
-            (_, method, _) -> method.getName().equals("getNanos") ? 0L : wallMillis);
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "getNanos" -> 0L;
+                  case "isWallClockAwaitingSync" -> false;
+                  default -> wallMillis;
+                });
   }
 }

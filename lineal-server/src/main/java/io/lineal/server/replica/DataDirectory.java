@@ -10,6 +10,7 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.SiteNames;
 import io.lineal.server.diagnosis.MonitoringEvents;
+import io.lineal.server.process.KernelClock;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -52,6 +53,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final FileChannel lockFile;
   private final MonitoringEvents monitoringEvents;
+  private final ClockSynchronization clockSynchronization;
   private final Properties identity = new Properties();
   private final NodeFormatLevel formatLevel = new NodeFormatLevel(this);
 
@@ -59,6 +61,9 @@ public final class DataDirectory implements AutoCloseable {
     this.root = root;
     this.lockFile = lockFile;
     this.monitoringEvents = MonitoringEvents.load(root.resolve("monitoring.json"));
+    this.clockSynchronization =
+        new ClockSynchronization(
+            root.resolve("clock-synchronized"), KernelClock::isSynchronized, formatLevel);
   }
 
   /**
@@ -111,6 +116,10 @@ public final class DataDirectory implements AutoCloseable {
 
   public MonitoringEvents getMonitoringEvents() {
     return monitoringEvents;
+  }
+
+  public ClockSynchronization getClockSynchronization() {
+    return clockSynchronization;
   }
 
   public Path getCommittedPositionsFile() {

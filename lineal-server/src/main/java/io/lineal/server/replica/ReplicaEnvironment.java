@@ -53,6 +53,7 @@ public record ReplicaEnvironment(
     RequestDiagnostics diagnostics,
     MonitoringEvents events,
     NodeExpiryClock expiryClock,
+    ClockSynchronization clockSynchronization,
     NodeFormatLevel formatLevel,
     long memoryBytes) {
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -82,7 +82,8 @@ public final class ReplicaRunner {
     this.pendingRequests = new PendingRequests(environment.diagnostics()::countIfFailure);
     int shardIndex = environment.getShardIndex(partition);
     this.shard = environment.shards().get(shardIndex);
-    this.scheduler = new ReplicaScheduler(shard, this::terminateReplica);
+    this.scheduler =
+        new ReplicaScheduler(shard, environment.clockSynchronization(), this::terminateReplica);
     this.transport = environment.createTransport(partition, shardIndex);
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler, shard));
     this.store = environment.openStore(partition, shardIndex, scheduler, this::terminateReplica);

@@ -10,17 +10,25 @@ import java.util.function.Consumer;
  */
 final class ReplicaScheduler implements SystemScheduler {
   private final Shard shard;
+  private final ClockSynchronization clockSynchronization;
   private final Consumer<Throwable> onFailure;
   private boolean stopped;
 
-  ReplicaScheduler(Shard shard, Consumer<Throwable> onFailure) {
+  ReplicaScheduler(
+      Shard shard, ClockSynchronization clockSynchronization, Consumer<Throwable> onFailure) {
     this.shard = shard;
+    this.clockSynchronization = clockSynchronization;
     this.onFailure = onFailure;
   }
 
   @Override
   public long getInputNanos() {
     return shard.getInputNanos();
+  }
+
+  @Override
+  public boolean isWallClockAwaitingSync() {
+    return clockSynchronization.isAwaitingSync();
   }
 
   @Override
