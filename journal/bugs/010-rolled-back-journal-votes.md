@@ -1,6 +1,6 @@
 # 10. A rolled-back journal votes
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 The journal of 0.2.0 described it, and a model tester showed it on the real programs.
 

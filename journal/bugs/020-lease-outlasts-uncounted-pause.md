@@ -1,6 +1,6 @@
 # 20. After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 Known from [the deadline clock's entry](../deadline-clock.md), and shown on real processes by a model tester: 6 of 16 reads returned an overwritten password.
 

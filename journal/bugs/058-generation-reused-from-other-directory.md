@@ -1,6 +1,6 @@
 # 58. A generation was used twice from two backup directories
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 The documents stated this limit, and a model tester of the journal showed it.
 

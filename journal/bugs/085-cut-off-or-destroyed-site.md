@@ -1,6 +1,6 @@
 # 85. A cut-off site serves after its takeover, and a destroyed one loses its unsent writes
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 Known from [the journal](../retiring-replaced-nodes.md). A model tester (history checks) showed the first part on real processes: `north` ran on behind a cut, was taken over,
 answered `LATEST` with the old password, and acknowledged a write that was lost.

@@ -1,6 +1,6 @@
 # 86. Clones, old copies and swapped queue disks
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 The journal described these three cases, from reading. A model tester of the operator's tools then showed the clones on separate processes.
 

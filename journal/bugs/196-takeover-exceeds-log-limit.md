@@ -1,6 +1,6 @@
 # 196. A takeover's merge exceeds `queue.max_size`
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 A part of [bug 95](095-overload-and-disk-limits.md). In the test, the finalizer lacks 10 MB of the lost site's records, and its log of 4 MiB grew to 8.4 MB.
 

@@ -1,6 +1,6 @@
 # 228. A repeated import inserts a key again that was deleted and purged since
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 A review of the documents found the conflict: one page called a repeat harmless, and another said that `import` inserts a purged key. With a retention of 15 s, the real command then imported a deleted record again.
 

@@ -1,6 +1,6 @@
 # 324. A site on disk copies from when it was the only one serves until another site answers
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 A model tester (sites) suspected it, as a limit of the fix of [bug 102](102-site-on-earlier-disk-copies.md). It was then shown on separate processes.
 

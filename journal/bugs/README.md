@@ -1,21 +1,21 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, the fix with its cost, and the test. The testers were models. Numbers up to 100 were known in 0.2.0; higher ones were found since, and have gaps.
-An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md#known-issues) describes it for users. Where a case has no test, or no fix was attempted, its file says so.
+An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md#known-issues) describes it for users, or [the manual](../../docs/guarantees.md#limits) if what is left is a limit that no system can remove. Where a case has no test, or no fix was attempted, its file says so.
 
 ## Open, or partly fixed
 
 | Bug | What happens | State |
 | --- | --- | --- |
-| [10](010-rolled-back-journal-votes.md) | A rolled-back journal votes | partly fixed |
-| [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | partly fixed |
+| [10](010-rolled-back-journal-votes.md) | A rolled-back journal votes | partly fixed; the rest is a limit |
+| [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | partly fixed; the rest is a limit |
 | [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | partly fixed |
 | [29](029-redis-retry-overwrites-later-write.md) | A stock client's retry of TRYAGAIN overwrites its later write | partly fixed |
 | [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes failed requests at ready nodes | partly fixed |
 | [47](047-start-with-wrong-clocks.md) | Nodes that start with a clock ahead delete by it | partly fixed |
-| [58](058-generation-reused-from-other-directory.md) | A generation was used twice from two backup directories | partly fixed |
-| [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | partly fixed |
-| [86](086-clones-and-old-copies-of-queue-disks.md) | Clones, old copies and swapped queue disks | partly fixed |
+| [58](058-generation-reused-from-other-directory.md) | A generation was used twice from two backup directories | partly fixed; the rest is a limit |
+| [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | partly fixed; the rest is a limit |
+| [86](086-clones-and-old-copies-of-queue-disks.md) | Clones, old copies and swapped queue disks | partly fixed; the rest is a limit |
 | [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | partly fixed |
 | [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | partly fixed |
 | [92](092-waits-and-needless-copies.md) | Long waits and needless copies | partly fixed |
@@ -25,11 +25,11 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | partly fixed |
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
-| [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed |
+| [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed; the rest is a limit |
 | [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | partly fixed |
 | [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | partly fixed |
 | [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | partly fixed |
-| [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | partly fixed |
+| [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | partly fixed; the rest is a limit |
 | [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
 | [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | open |
@@ -37,7 +37,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 | [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
-| [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed |
+| [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
 | [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
