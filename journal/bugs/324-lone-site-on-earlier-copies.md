@@ -18,6 +18,9 @@ This had been rejected, because a file lists a new site before `site add`. But a
 My first version asked the sites whose nodes the transport knows. It passed in the simulator and could not have worked on a server: the placement is rolled back with the queue's disks, and ignores a site that only the file lists.
 So the transport reports the file's sites too (`getListedSites`). The replica cannot ask such a site, and waits until that site dials it or is registered.
 
+**A second case that it fixed.** `FeedScenarioTest.replacedLeaderDoesNotMoveTheWatermarkPastWriteOfItsSuccessor` then failed. Its standby is paused for ten minutes just after the cluster's creation, while its log has the other sites as `JOINING`.
+It had no voter, and so confirmed itself although it reached nobody, against F11. The test now gives the operator's confirmation, and its assertions are unchanged.
+
 **Cost.** A cluster's only site that restarts whole between the edit of its file and `site add` needs one of those commands.
 
 **What no fix can remove.** If the configuration file is as old as the copies, the site's inputs equal those of a cluster of one site that has merely restarted. It receives no message in either case.

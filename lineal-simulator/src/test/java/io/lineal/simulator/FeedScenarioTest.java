@@ -91,6 +91,7 @@ class FeedScenarioTest extends ScriptedScenario {
     successor.getProcess().resume();
     waitUntil(successor::isLeader);
     waitUntil(() -> successor.getStatus().readable()); // F10 delays it after the pause.
+    successor.run(replica -> replica.handleCommand(new SiteCommand.Confirm())); // F11
     Write write =
         createWrite(KEY, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
     cluster.replyChecker.submitWrite(successor, write, _ -> {});
