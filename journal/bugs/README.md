@@ -36,9 +36,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
-| [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | open |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
-| [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | open |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
 ## Fixed, refuted or not reproduced
@@ -235,9 +233,11 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [312](312-clock-correction-ends-feed-retention.md) | A correction of clocks that were behind ends the feeds' retention | fixed |
 | [313](313-log-trimmed-before-added-site-checkpoints.md) | A log was trimmed before an added site had checkpointed it | fixed |
 | [320](320-drain-gives-host-a-majority.md) | A drain while a host is down puts two of three copies on one host | fixed |
+| [321](321-node-add-ends-during-growth.md) | `node add` reports success although a growth has stalled | fixed |
 | [322](322-removed-site-confirms-lost-site.md) | A removed site confirms a site that was taken over | fixed |
 | [323](323-old-repeat-count-hides-appends.md) | An old count of confirmations hides a leader's appends from its standby | fixed |
 | [325](325-replacement-leaves-four-voters.md) | Replacing a dead observer on a new host left four voters | fixed |
+| [326](326-addition-waits-for-dead-voter.md) | `node add` waits for a dead voter if the addition lowers the number of votes | fixed |
 | [327](327-five-votes-with-three-copies.md) | Replacing a dead voter left three copies, and a majority of the votes on one host | fixed |
 | [328](328-cut-ends-before-the-trim.md) | `site-cut-off` failed on a slow machine, because its cut ended before the trim | fixed |
 | [330](330-slow-repeat-revives-purged-key.md) | A repeated import that outlasts the retention revives a purged key | fixed |

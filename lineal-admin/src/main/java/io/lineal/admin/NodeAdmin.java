@@ -99,15 +99,26 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
     return listNodes();
   }
 
-  /** Waits until each of {@code nodes} is empty if it drains, or else has its share. */
+  /**
+   * Waits until each of {@code nodes} is empty if it drains, or else has its share. An added queue
+   * node has that only once the site has all its copies and votes.
+   */
   public MembershipReport waitUntilSettled(List<? extends NodeConfig> nodes, Duration timeout)
       throws IOException {
+    List<String> names = nodes.stream().map(NodeAdmin::getMemberName).toList();
+    QueueGrowth growth = new QueueGrowth(System::nanoTime);
     return Polling.waitForReport(
         timeout,
         this::listNodes,
         MembershipReport::formatSummary,
         progress,
-        report -> nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled),
+        report -> {
+          boolean addsQueueNode =
+              report.queueNodes().stream()
+                  .anyMatch(node -> !node.draining() && names.contains(node.address()));
+          return (!addsQueueNode || growth.isFinished(report))
+              && names.stream().allMatch(report::isSettled);
+        },
         _ -> "the change goes on");
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  *
  * @param hosts one element for each node that is not draining
  */
-record QueueLayout(List<String> hosts) {
+public record QueueLayout(List<String> hosts) {
   static void checkNewSite(List<QueueNodeAddress> nodes) throws QueueMismatchException {
     QueueLayout layout = new QueueLayout(nodes.stream().map(QueueNodeAddress::host).toList());
     if (layout.isUnbalanced()) {
@@ -43,8 +43,13 @@ record QueueLayout(List<String> hosts) {
     return next;
   }
 
+  /** Returns the copies of each log, and the voters, that these nodes get once all are ready. */
+  public int computeCopyCount() {
+    return Quorums.computeSpreadCopyCount(hosts);
+  }
+
   private boolean isUnbalanced() {
-    return Quorums.computeSpreadCopyCount(hosts) < Quorums.computeCopyCount(hosts.size());
+    return computeCopyCount() < Quorums.computeCopyCount(hosts.size());
   }
 
   private String describeImbalance() {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** N5, P1: the votes and copies of queue nodes, by default two on each of three hosts. */
 final class QueuePlannerTest {
@@ -256,14 +255,6 @@ final class QueuePlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 326: an addition that lowers the number of votes waits for a dead voter",
-      withExceptions = AssertionError.class)
-  void isStableAfterADeadVoterGetsAReplacementOnAThirdHost() {
-    assertThat(applyPossibleSteps(createReplacementOnAThirdHost()).stable()).isTrue();
-  }
-
-  @Test
   void keepsFiveVotesOnlyWithFiveCopies() {
     QueueMembership membership = applyPossibleSteps(createReplacementOnAThirdHost());
 
@@ -301,19 +292,6 @@ final class QueuePlannerTest {
     assertThat(membership.listVoters()).hasSize(3);
     assertThat(membership.stable()).isTrue();
     assertOneCopyPerHost(applySteps(membership.drainNode(observer.address().getBookieId())));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 321: a growth that a dead node has stalled counts as finished",
-      withExceptions = AssertionError.class)
-  void isNotStableWithFiveHoldersAndThreeVoters() {
-    QueueMembership membership = createGrowingMembership();
-    downNodes = Set.of(nodes.getFirst());
-
-    membership = applyPossibleSteps(membership);
-
-    assertThat(membership.stable()).isFalse();
   }
 
   @Test

@@ -55,6 +55,19 @@ final class NodeCommandTest {
     }
   }
 
+  @Test
+  void additionFailsWhileADeadQueueNodeStallsTheGrowth() throws IOException {
+    try (SecuredCluster secured = new SecuredCluster(1, 2, 3)) {
+      secured.getCluster().killNode("us-west-queue-1");
+
+      secured
+          .runCommand("node", "add", "--queue-nodes", 2, "--wait", "5min")
+          .assertFailure(1, "the site has only 3 of 5 votes");
+
+      secured.runCommand("node", "remove", "us-west-queue-1", "--wait", "5min").assertSuccess();
+    }
+  }
+
   private static void assertRefusals(SecuredCluster secured) throws IOException {
     secured
         .runCommand("node", "drain", "us-west-storage-1")
