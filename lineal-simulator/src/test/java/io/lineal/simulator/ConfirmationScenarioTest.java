@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** F11: a site whose replicas have all stopped serves again only once it is confirmed. */
 class ConfirmationScenarioTest {
-  static Configuration createConfiguration(int siteCount) {
+  static Configuration createSiteConfiguration(int siteCount) {
     return new Configuration(
         Collections.nCopies(siteCount, 2),
         /* importsByValue= */ true,
@@ -30,7 +30,7 @@ class ConfirmationScenarioTest {
   /** Sites of two replicas each. Site 0 masters {@link #KEY}. */
   abstract static class Scenario extends ScriptedScenario {
     Scenario(int siteCount) {
-      super(createConfiguration(siteCount));
+      super(createSiteConfiguration(siteCount));
       insertKeyThrough(1);
     }
 

@@ -106,7 +106,7 @@ class UnconfirmedSiteScenarioTest {
   @Nested
   class OnlyServingSite extends ScriptedScenario {
     OnlyServingSite() {
-      super(ConfirmationScenarioTest.createConfiguration(1));
+      super(ConfirmationScenarioTest.createSiteConfiguration(1));
       liveness.checkConvergence();
       awaitVersion(update(0, KEY, "name"));
     }
