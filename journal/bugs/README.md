@@ -253,6 +253,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [390](390-readonly-reads-old-password.md) | After READONLY, a Redis connection read an old password | fixed |
 | [391](391-pipeline-outlasts-client-timeout.md) | A pipeline of remote reads outlasted its client's timeout, and its write was repeated | fixed |
 | [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
+| [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
 
 ## Leads
 

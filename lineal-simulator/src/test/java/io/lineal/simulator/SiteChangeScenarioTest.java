@@ -58,6 +58,24 @@ class SiteChangeScenarioTest extends ScriptedScenario {
     assertThat(cluster.timelines.getMembership(0).getMember(site).isKnown()).isFalse();
   }
 
+  /** No other site would learn of that admission, and the joining site would wait for it. */
+  @Test
+  void joiningSiteAdmitsNoOtherSite() {
+    Runnable heal = cluster.network.isolateSite(2);
+    int site = cluster.addSite(2);
+    int orderedSite = cluster.siteChanger.addSite(2);
+    waitUntil(() -> cluster.timelines.getMembership(orderedSite).clusterId() != 0);
+    cluster
+        .selectLeader(orderedSite)
+        .run(replica -> replica.handleCommand(new SiteCommand.Add(site)));
+    environment.loop.runFor(3 * SECOND);
+
+    heal.run();
+    environment.loop.runFor(TIMEOUT);
+
+    assertThat(getState(orderedSite)).isEqualTo(State.SERVING);
+  }
+
   @Test
   void orderToAddASiteExpires() {
     int site = cluster.addSite(2);

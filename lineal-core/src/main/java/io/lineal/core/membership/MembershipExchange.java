@@ -247,7 +247,8 @@ final class MembershipExchange {
       case SiteCommand.Rebuild _ when isLost() -> startRebuild();
       case SiteCommand.RaiseFormatLevel _ ->
           membership.update(pending -> pending.raiseFormatLevel(FormatLevel.CURRENT));
-      case SiteCommand.Add(int site) ->
+      // A1: the other sites merge no other entry than its own from a joining site.
+      case SiteCommand.Add(int site) when membership.getOwnMember().phase() != Phase.JOINING ->
           admissionExpiryNanos.put(site, runtime.getNanos() + SiteCommand.Add.VALIDITY.toNanos());
       default -> {}
     }
