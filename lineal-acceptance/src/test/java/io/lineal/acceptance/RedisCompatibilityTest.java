@@ -44,6 +44,7 @@ final class RedisCompatibilityTest {
       HSET h f 1; TYPE h; GET h; STRLEN h; GETDEL h; SET h 1 GET; MGET h a; SETNX h 1
       EXPIREAT h 4000000000; HSET h g 2; HDEL h f; EXPIRETIME h; PEXPIRE h -1; HSET h k 3; HGETALL h
       HSET h _string 1; GETDEL h; HLEN h; SET h 1; TYPE h
+      HSET h f 1; HMSET h f 1; HSETNX h f 1; HINCRBY h f 1; GET h
       HSET e f 1; INCR e; DECRBY e 2; EXPIRE e 100; HDEL e f g; TTL e; HSET e f 2; TTL e; HDEL e f
       """;
 

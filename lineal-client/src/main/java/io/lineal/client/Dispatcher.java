@@ -214,7 +214,7 @@ final class Dispatcher {
 
   void assignWriteId(ClientCall<?> call) {
     if (call instanceof WriteCall write) {
-      write.writeId = writeIds.generateId();
+      write.assignId(writeIds);
     }
   }
 

@@ -62,7 +62,14 @@ public final class RefusedException extends LinealException {
 
   private static boolean isTransientStatus(Status status) {
     return switch (status) {
-      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, RESTORING -> true;
+      case NOT_LEADER,
+          UNREACHABLE,
+          OVERLOADED,
+          QUEUE_FULL,
+          DEADLINE_EXCEEDED,
+          RESTORING,
+          NOT_ORDERED ->
+          true;
       default -> false;
     };
   }
@@ -82,6 +89,7 @@ public final class RefusedException extends LinealException {
               + " --resume`";
       case NOT_AN_INTEGER -> "the field's value is not a 64-bit decimal integer";
       case OVERFLOW -> "the increment would overflow a 64-bit integer";
+      case NOT_ORDERED -> "the write cannot follow its predecessor yet";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

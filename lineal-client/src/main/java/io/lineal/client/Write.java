@@ -30,6 +30,7 @@ public final class Write {
   private final ExpiryChange expiry;
   private final @Nullable Duration timeout;
   private final @Nullable Long deadlineNanos;
+  private final @Nullable WriteLink link;
 
   private Write(
       Operation operation,
@@ -39,7 +40,8 @@ public final class Write {
       int masterSite,
       ExpiryChange expiry,
       @Nullable Duration timeout,
-      @Nullable Long deadlineNanos) {
+      @Nullable Long deadlineNanos,
+      @Nullable WriteLink link) {
     this.operation = operation;
     this.fields = fields;
     this.condition = condition;
@@ -48,6 +50,7 @@ public final class Write {
     this.expiry = expiry;
     this.timeout = timeout;
     this.deadlineNanos = deadlineNanos;
+    this.link = link;
   }
 
   private Write(Operation operation, byte[] fields) {
@@ -58,6 +61,7 @@ public final class Write {
         WriteRequest.DEFAULT_SITE_COUNT,
         WriteRequest.AUTOMATIC_MASTER,
         ExpiryChange.DEFAULT,
+        null,
         null,
         null);
   }
@@ -160,6 +164,11 @@ public final class Write {
     return withCondition(WriteRequest.IF_NO_OTHER_FIELD);
   }
 
+  /** For Redis's {@code HSET}: a partial write requires that it adds no field to a string. */
+  public Write ifTypeKept() {
+    return withCondition(WriteRequest.IF_TYPE_KEPT);
+  }
+
   /** For {@code lineal restore}: the only writes that a cluster accepts during a restore. */
   public Write ifRestoring() {
     return withCondition(WriteRequest.IF_RESTORING);
@@ -185,13 +194,14 @@ public final class Write {
   public Write withSiteCount(int count) {
     Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
     return new Write(
-        operation, fields, condition, count, masterSite, expiry, timeout, deadlineNanos);
+        operation, fields, condition, count, masterSite, expiry, timeout, deadlineNanos, link);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
     Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
-    return new Write(operation, fields, condition, siteCount, site, expiry, timeout, deadlineNanos);
+    return new Write(
+        operation, fields, condition, siteCount, site, expiry, timeout, deadlineNanos, link);
   }
 
   /**
@@ -201,7 +211,7 @@ public final class Write {
   public Write withExpiry(ExpiryChange change) {
     change.checkOperation(operation);
     return new Write(
-        operation, fields, condition, siteCount, masterSite, change, timeout, deadlineNanos);
+        operation, fields, condition, siteCount, masterSite, change, timeout, deadlineNanos, link);
   }
 
   /**
@@ -221,7 +231,8 @@ public final class Write {
         masterSite,
         expiry,
         Arguments.checkTimeout(newTimeout),
-        deadlineNanos);
+        deadlineNanos,
+        link);
   }
 
   /**
@@ -229,7 +240,26 @@ public final class Write {
    * io.lineal.protocol.DeadlineClock}, even if a pause delays the start of its timeout.
    */
   public Write withDeadline(long nanos) {
-    return new Write(operation, fields, condition, siteCount, masterSite, expiry, timeout, nanos);
+    return new Write(
+        operation, fields, condition, siteCount, masterSite, expiry, timeout, nanos, link);
+  }
+
+  /** For a front end: gives the write its ID, and the write that it must follow (T6). */
+  public Write withLink(WriteLink newLink) {
+    return new Write(
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        timeout,
+        deadlineNanos,
+        newLink);
+  }
+
+  public @Nullable WriteLink getLink() {
+    return link;
   }
 
   @Nullable Long getDeadlineNanos() {
@@ -262,7 +292,8 @@ public final class Write {
         condition,
         siteCount,
         masterSite,
-        expiry);
+        expiry,
+        link == null ? WriteRequest.NO_PREDECESSOR : link.predecessorId());
   }
 
   int getFieldsLength() {
@@ -277,7 +308,15 @@ public final class Write {
           "a write takes one condition of ifVersion, ifAbsent and ifPresent, and already has one");
     }
     return new Write(
-        operation, fields, newCondition, siteCount, masterSite, expiry, timeout, deadlineNanos);
+        operation,
+        fields,
+        newCondition,
+        siteCount,
+        masterSite,
+        expiry,
+        timeout,
+        deadlineNanos,
+        link);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {

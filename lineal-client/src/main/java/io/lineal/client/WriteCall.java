@@ -52,6 +52,11 @@ final class WriteCall extends ClientCall<WriteResult> {
     this.startOffsetNanos = deadlineClock.getOffsetNanos();
   }
 
+  void assignId(WriteIdGenerator writeIds) {
+    WriteLink link = write.getLink();
+    writeId = link == null ? writeIds.generateId() : link.writeId();
+  }
+
   /**
    * A pause that the monotonic clock missed shortens only the attempts. The call still waits for
    * {@code deadlineNanos}: if the wall clock was merely stepped, an earlier attempt can commit

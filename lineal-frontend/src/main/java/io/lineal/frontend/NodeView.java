@@ -4,6 +4,7 @@ import io.lineal.config.Placement;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.status.NodeStatus;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,8 @@ public interface NodeView {
 
   /** Returns true if an earlier process has run this node on its data directory. */
   boolean hasRestarted();
+
+  FormatLevel getFormatLevel();
 
   /** Returns the current members and replicas of all sites. */
   Placement getPlacement();

@@ -1,6 +1,8 @@
 package io.lineal.frontend;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,6 +16,7 @@ import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.client.WriteLink;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
@@ -28,10 +31,12 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
@@ -44,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class InMemorySite implements LinealClient {
   private final NavigableMap<Key, byte[]> records = new ConcurrentSkipListMap<>();
   private final Queue<CompletableFuture<Boolean>> writeGates = new ConcurrentLinkedQueue<>();
+  private final Map<Long, CompletableFuture<Boolean>> orderings = new ConcurrentHashMap<>();
   private volatile long clusterId = 42;
   private final AtomicInteger readCount = new AtomicInteger();
   private volatile boolean stallsReads;
@@ -51,7 +57,7 @@ public final class InMemorySite implements LinealClient {
   private volatile CompletableFuture<Boolean> readGate = completedFuture(true);
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
-  /** Makes the next write wait for the returned future, and fail if that fails. */
+  /** Makes the next write without a predecessor wait for the returned future, and fail with it. */
   public CompletableFuture<Boolean> holdNextWrite() {
     CompletableFuture<Boolean> gate = new CompletableFuture<>();
     writeGates.add(gate);
@@ -122,13 +128,51 @@ public final class InMemorySite implements LinealClient {
   @Override
   public CompletableFuture<WriteResult> writeAsync(
       Key key, Write write, @Nullable Session session) {
-    return Objects.requireNonNullElse(writeGates.poll(), completedFuture(true))
-        .thenApplyAsync(
-            _ -> {
-              WriteResult result = applyWrite(write.toRequest(0, key, 0, 0));
-              observeVersion(session, key, result.version());
-              return result;
-            });
+    WriteLink link = requireNonNullElseGet(write.getLink(), WriteLink::createFirst);
+    WriteRequest request = write.toRequest(0, key, 0, link.writeId());
+    CompletableFuture<?> predecessor =
+        link.hasPredecessor()
+            ? requireNonNullElse(orderings.get(link.predecessorId()), completedFuture(false))
+                .exceptionally(_ -> false)
+                .thenAccept(InMemorySite::checkOrdered)
+            : completedFuture(true);
+    CompletableFuture<Boolean> gate =
+        link.hasPredecessor() ? completedFuture(true) : pollWriteGate();
+    CompletableFuture<WriteResult> result =
+        predecessor
+            .thenCompose(_ -> gate)
+            .thenApplyAsync(
+                _ -> {
+                  WriteResult applied =
+                      link.hasPredecessor() ? applyLinked(request) : applyWrite(request);
+                  observeVersion(session, key, applied.version());
+                  return applied;
+                });
+    if (write.getLink() != null) {
+      orderings.put(link.writeId(), result.thenApply(WriteResult::changed));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Boolean> pollWriteGate() {
+    return requireNonNullElse(writeGates.poll(), completedFuture(true));
+  }
+
+  /** T6: a write with a predecessor takes a version, or is refused. */
+  private WriteResult applyLinked(WriteRequest write) {
+    try {
+      WriteResult result = applyWrite(write);
+      checkOrdered(result.changed());
+      return result;
+    } catch (LinealException _) {
+      throw new RefusedException(Status.NOT_ORDERED);
+    }
+  }
+
+  private static void checkOrdered(boolean isOrdered) {
+    if (!isOrdered) {
+      throw new RefusedException(Status.NOT_ORDERED);
+    }
   }
 
   private static void observeVersion(@Nullable Session session, Key key, long version) {

@@ -21,6 +21,7 @@ import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Slots;
@@ -71,6 +72,7 @@ public final class TestNode implements NodeView, AutoCloseable {
   private volatile boolean peerReachable = true;
   private volatile boolean hidesRecords;
   private volatile boolean restarted;
+  private volatile FormatLevel formatLevel = FormatLevel.CURRENT;
 
   public TestNode() {
     this(Settings.DEFAULTS, ConnectionLimits.DEFAULT);
@@ -219,6 +221,15 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   public void setPeerReachable(boolean value) {
     peerReachable = value;
+  }
+
+  public void setFormatLevel(FormatLevel level) {
+    formatLevel = level;
+  }
+
+  @Override
+  public FormatLevel getFormatLevel() {
+    return formatLevel;
   }
 
   public void markRestarted() {

@@ -39,5 +39,7 @@ public enum Status {
   /** The field of an increment is not a counter. The reply has the current header. */
   NOT_AN_INTEGER,
   /** The result of an increment would exceed 64 bits. The reply has the current header. */
-  OVERFLOW
+  OVERFLOW,
+  /** T6: a write with a predecessor cannot follow it now. Send it again without one, after it. */
+  NOT_ORDERED
 }

@@ -13,6 +13,8 @@ import static io.lineal.protocol.Limits.checkRange;
  * @param siteCount T5: how many sites must commit the write before it is acknowledged, or {@link
  *     #DEFAULT_SITE_COUNT}
  * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
+ * @param predecessorId T6: the ID of the write to this key that must have been ordered, or {@link
+ *     #NO_PREDECESSOR}
  */
 public record WriteRequest(
     long requestId,
@@ -24,7 +26,8 @@ public record WriteRequest(
     long condition,
     int siteCount,
     int masterSite,
-    ExpiryChange expiry)
+    ExpiryChange expiry,
+    long predecessorId)
     implements Request {
   public static final long UNCONDITIONAL = -1;
   public static final long IF_ABSENT = -2;
@@ -45,10 +48,44 @@ public record WriteRequest(
   /** For an increment: the record has no other field. The header alone always meets it. */
   public static final long IF_NO_OTHER_FIELD = -8;
 
+  /** The write adds no field to a Redis string. The header alone always meets it. */
+  public static final long IF_TYPE_KEPT = -9;
+
+  /** The only field of a Redis string. */
+  public static final String STRING_FIELD_NAME = "_string";
+
+  public static final long NO_PREDECESSOR = 0;
+
   public static final int AUTOMATIC_MASTER = -1;
 
   /** Stands for the default of the identity or the cluster, which the receiving node fills in. */
   public static final int DEFAULT_SITE_COUNT = 0;
+
+  /** Creates a write without a predecessor. */
+  public WriteRequest(
+      long requestId,
+      Key key,
+      long deadlineNanos,
+      long writeId,
+      Operation operation,
+      byte[] fields,
+      long condition,
+      int siteCount,
+      int masterSite,
+      ExpiryChange expiry) {
+    this(
+        requestId,
+        key,
+        deadlineNanos,
+        writeId,
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        NO_PREDECESSOR);
+  }
 
   /** Creates a write with {@link ExpiryChange#DEFAULT}. */
   public WriteRequest(
@@ -82,7 +119,12 @@ public record WriteRequest(
         || (condition == IF_RESTORING && present == (operation == Operation.DELETE))
         || condition == IF_RESTORING_CHANGES
         || condition == IF_NO_OTHER_FIELD
+        || condition == IF_TYPE_KEPT
         || (isImport() && version == 0);
+  }
+
+  public boolean hasPredecessor() {
+    return predecessorId != NO_PREDECESSOR;
   }
 
   public boolean isRestore() {
@@ -113,7 +155,8 @@ public record WriteRequest(
         condition,
         newSiteCount,
         masterSite,
-        expiry);
+        expiry,
+        predecessorId);
   }
 
   /** Returns the same write as another attempt. */
@@ -128,7 +171,8 @@ public record WriteRequest(
         condition,
         siteCount,
         masterSite,
-        expiry);
+        expiry,
+        predecessorId);
   }
 
   /**
@@ -138,7 +182,9 @@ public record WriteRequest(
    */
   public void validate(int clusterSiteCount) {
     long minCondition = operation == Operation.INCREMENT ? IF_NO_OTHER_FIELD : IF_NEW_OR_IMPORTED;
-    checkRange("condition", condition, minCondition, Long.MAX_VALUE);
+    if (condition != IF_TYPE_KEPT || !operation.isPartial()) {
+      checkRange("condition", condition, minCondition, Long.MAX_VALUE);
+    }
     checkRange("siteCount", siteCount, 0, clusterSiteCount);
     int minMasterSite = operation == Operation.MOVE ? 0 : AUTOMATIC_MASTER;
     checkRange("masterSite", masterSite, minMasterSite, clusterSiteCount - 1);

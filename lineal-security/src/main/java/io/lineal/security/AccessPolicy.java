@@ -223,7 +223,8 @@ public final class AccessPolicy {
         || (write.operation() == Operation.REPLACE && !createsOnly)) {
       throw createRefusal("cannot replace or delete a record, which would erase excluded fields");
     }
-    if (write.condition() == WriteRequest.IF_NO_OTHER_FIELD) {
+    if (write.condition() == WriteRequest.IF_NO_OTHER_FIELD
+        || write.condition() == WriteRequest.IF_TYPE_KEPT) {
       throw createRefusal("cannot test for other fields, which would reveal excluded ones");
     }
     if (write.expiry().setsTime() && !createsOnly) {

@@ -12,6 +12,7 @@ import io.lineal.frontend.NodeView;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.SiteNames;
@@ -167,6 +168,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   private int findSite(String name) {
     return SiteNames.findSite(monitor.getView().topology().siteNames(), name);
+  }
+
+  @Override
+  public FormatLevel getFormatLevel() {
+    return router.getEnvironment().formatLevel().get();
   }
 
   @Override

@@ -22,7 +22,14 @@ record Reply(Status status, int affectedCount, byte[] record) {
           NOT_AN_INTEGER,
           OVERFLOW ->
           true;
-      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN, RESTORING ->
+      case NOT_LEADER,
+          UNREACHABLE,
+          OVERLOADED,
+          QUEUE_FULL,
+          DEADLINE_EXCEEDED,
+          UNKNOWN,
+          RESTORING,
+          NOT_ORDERED ->
           false;
     };
   }

@@ -427,6 +427,11 @@ final class Timelines {
       environment.count(Coverage.WRITE_TO_INHERITED_RECORD, isInherited ? 1 : 0);
       require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
       checkCommit(write, mutation, previous.released ? Version.NEVER_EXISTED : previous.version);
+      require(
+          !write.request.hasPredecessor() || getWrite(write.request.predecessorId()).isCommitted(),
+          "write passed its predecessor",
+          "%s committed first",
+          write);
       write.version = mutation.getVersion();
     }
     timeline.extend(createCommit(mutation, previous, write));

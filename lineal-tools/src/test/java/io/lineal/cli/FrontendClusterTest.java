@@ -38,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -48,6 +50,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
 import redis.clients.jedis.commands.ProtocolCommand;
 
 /** Runs unmodified Redis clients and the HTTP API against real processes at two sites. */
@@ -135,6 +140,42 @@ final class FrontendClusterTest {
       assertThatThrownBy(() -> jedis.incr("hash")).hasMessageStartingWith("WRONGTYPE");
       assertThat(jedis.hgetAll("hash")).isEqualTo(Map.of("a", "1"));
       assertThat(List.of(jedis.incr("string"), jedis.incr("string"))).containsExactly(1L, 2L);
+    }
+  }
+
+  @Test
+  void hashWriteChangesNoString() throws Exception {
+    try (redis.clients.jedis.RedisClusterClient jedis = connectJedis(0, "strings")) {
+      jedis.set("text", "1");
+      moveRecord("text", 1);
+
+      assertThatThrownBy(() -> jedis.hset("text", "a", "1")).hasMessageStartingWith("WRONGTYPE");
+      assertThatThrownBy(() -> jedis.hsetnx("text", "a", "1")).hasMessageStartingWith("WRONGTYPE");
+      assertThatThrownBy(() -> jedis.hincrBy("text", "a", 1)).hasMessageStartingWith("WRONGTYPE");
+      assertThat(jedis.get("text")).isEqualTo("1");
+      assertThat(jedis.hset("text", "_string", "2")).isZero();
+    }
+  }
+
+  /** The counter starts at the other site. One of the nodes reaches its leader by a connection. */
+  @Test
+  void pipelinedIncrementsOfOneKeyRunInOrder() throws Exception {
+    for (StorageNodeConfig node : cluster.getConfig().getSite(0).storageNodes()) {
+      String key = "{counter}" + node.id();
+      Address address = node.findStandaloneRespAddress().orElseThrow();
+      try (Jedis jedis = new Jedis(address.host(), address.port(), (int) TIMEOUT.toMillis());
+          Pipeline pipeline = jedis.pipelined()) {
+        jedis.clientSetname("counters:bulk");
+        jedis.set(key, "0");
+        moveRecord(key, 1);
+        List<Response<Long>> counts =
+            Stream.generate(() -> pipeline.incr(key)).limit(5000).toList();
+        pipeline.sync();
+
+        assertThat(counts)
+            .map(Response::get)
+            .isEqualTo(LongStream.rangeClosed(1, 5000).boxed().toList());
+      }
     }
   }
 

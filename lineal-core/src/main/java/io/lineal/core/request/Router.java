@@ -458,6 +458,8 @@ public final class Router {
     if (call.deletesExpired) {
       // The delete is not forwarded: the new master decides on expiry by its own clock.
       calls.fail(call, Status.NOT_LEADER);
+    } else if (call.request instanceof WriteRequest write && write.hasPredecessor()) {
+      calls.fail(call, Status.NOT_ORDERED); // T6: a forward cannot name the predecessor.
     } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {

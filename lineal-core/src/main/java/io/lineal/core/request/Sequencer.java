@@ -159,13 +159,22 @@ final class Sequencer {
     }
     byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
     WriteEffect effect = evaluateWrite(call, write, previous);
-    if (effect.status() == Status.OK) {
+    if (write.hasPredecessor() && (effect.status() != Status.OK || !canFollowPredecessor(write))) {
+      calls.fail(call, Status.NOT_ORDERED);
+    } else if (effect.status() == Status.OK) {
       boolean lacksValues =
           pending == null && Records.isOutline(handle) && write.operation() == Operation.UPDATE;
       admitWrite(call, write, previous, effect, lacksValues);
     } else {
       rejectWrite(call, write, handle);
     }
+  }
+
+  /** T6: chains leave half of a key's pending writes to the other writers. */
+  private boolean canFollowPredecessor(WriteRequest write) {
+    return overlay.getWriteCount(write.key()) < MAX_PENDING_WRITES_PER_KEY / 2
+        && (overlay.containsWrite(write.key(), write.predecessorId())
+            || replica.state().getRecentWrites().find(write.key(), write.predecessorId()) != null);
   }
 
   /** C5: a key that has used up its versions can only be deleted, or moved by the system. */

@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.protocol.Bytes;
@@ -25,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * @param result see {@link io.lineal.core.format.RecentWrite#result}
  */
 record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
+  private static final byte[] STRING_FIELD_NAME = WriteRequest.STRING_FIELD_NAME.getBytes(UTF_8);
 
   static WriteEffect evaluate(WriteRequest write, byte[] previous, ExpiryClock clock) {
+    if (write.condition() == WriteRequest.IF_TYPE_KEPT && extendsString(write, previous)) {
+      return createRejection(Status.CONDITION_FAILED);
+    }
     WriteEffect effect = evaluateFields(write, previous);
     if (!write.expiry().isDefault() || RecordFormat.hasExpiry(previous, 0)) {
       effect = effect.applyExpiry(write, previous, clock.getLatestMillis());
@@ -126,6 +131,17 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     return isPresent() && FieldsFormat.getCount(record, HEADER_BYTES) == 0
         ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, result)
         : this;
+  }
+
+  private static boolean extendsString(WriteRequest write, byte[] record) {
+    return RecordFormat.isPresent(record, 0)
+        && hasOnlyStringField(record, HEADER_BYTES)
+        && !hasOnlyStringField(write.fields(), 0);
+  }
+
+  private static boolean hasOnlyStringField(byte[] bytes, int offset) {
+    return FieldsFormat.getCount(bytes, offset) == 1
+        && Arrays.equals(FieldCursor.atOnlyField(bytes, offset).copyName(), STRING_FIELD_NAME);
   }
 
   private static boolean hasOtherField(byte[] record, WriteRequest write) {

@@ -58,7 +58,14 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
     return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
-        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos, null));
+        policy ->
+            new Caller(
+                policy,
+                results,
+                arrival.earliestNanos(),
+                readStartNanos,
+                null,
+                /* linkedWrite= */ null));
   }
 
   private void countRecordRequests(ReceivedRequest message) {

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
+import io.lineal.protocol.Status;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -85,6 +87,11 @@ public final class RequestTimers {
     Meters selected = requireNonNull(meters.get(operation));
     return result.whenComplete(
         (_, failure) -> {
+          if (failure != null
+              && LinealException.unwrap(failure) instanceof RefusedException refusal
+              && refusal.getStatus() == Status.NOT_ORDERED) {
+            return; // T6: the operation runs again.
+          }
           selected.latency().record(System.nanoTime() - startNanos, NANOSECONDS);
           if (failure != null) {
             getFailureCounter(selected, LinealException.unwrap(failure)).increment();

@@ -47,7 +47,8 @@ final class KeyedQueue {
     return lastTasks.containsKey(key);
   }
 
-  private static CompletableFuture<Reply> runTask(Supplier<CompletableFuture<Reply>> task) {
+  /** The result is an error reply if {@code task} fails. */
+  static CompletableFuture<Reply> runTask(Supplier<CompletableFuture<Reply>> task) {
     try {
       CompletableFuture<Reply> result = task.get();
       return result.state() == Future.State.SUCCESS

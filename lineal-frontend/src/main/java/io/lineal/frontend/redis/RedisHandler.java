@@ -11,6 +11,7 @@ import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
+import io.lineal.frontend.service.LinkedWrite;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.SharedRead;
 import io.lineal.protocol.DeadlineClock;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +58,16 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final SlotMap slots;
   private final LargeCommandLimit largeCommands;
   private final ConnectionState state;
+  private final Executor eventLoop;
   private final KeyedQueue queue;
   private final WriteGate writeGate = new WriteGate();
   private final RunningCommands running = new RunningCommands();
 
   /** By key, the read of the commands at the end of its queue, while none of them has started. */
   private final Map<Key, SharedRead> unstartedReads = new HashMap<>();
+
+  /** By key, the writes at the end of its queue, while none of them has started. */
+  private final Map<Key, WriteBatch> unstartedWrites = new HashMap<>();
 
   RedisHandler(
       ConnectionGuard guard,
@@ -77,6 +83,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     this.slots = slots;
     this.largeCommands = largeCommands;
     this.state = state;
+    this.eventLoop = eventLoop;
     this.queue = new KeyedQueue(eventLoop);
   }
 
@@ -145,22 +152,53 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     boolean isBulk = state.isBulk();
     SharedRead sharedRead = findSharedRead(command, keys);
     boolean followsShedCommand = writeGate.followsShedCommand(arrival);
-    return queue.submit(
-        keys,
-        () -> {
+    Function<@Nullable LinkedWrite, CompletableFuture<Reply>> action =
+        link -> {
           if (sharedRead != null) {
             unstartedReads.remove(keys.getFirst(), sharedRead);
           }
           // The identity can have been removed or changed while the command was waiting.
           AccessPolicy policy = authorizeCommand(command, principal);
           long startNanos = getStartNanos(arrival, isBulk) - REPLY_MARGIN_NANOS;
-          Caller caller = new Caller(policy, results, startNanos, startNanos, sharedRead);
+          Caller caller = new Caller(policy, results, startNanos, startNanos, sharedRead, link);
           ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
           Invocation call = new Invocation(words, keys, options, caller, state);
           return command.write() && followsShedCommand
               ? writeGate.runWrite(call, sequence, arrival, () -> completedFuture(SHED_REPLY))
               : startCommand(command, call, sequence, arrival, redirect);
-        });
+        };
+    if (command.write()
+        && keys.size() == 1
+        && redirect == null
+        && !followsShedCommand
+        && queue.isBusy(keys.getFirst())
+        && records.isCurrentFormat()) {
+      return addToBatch(keys, link -> KeyedQueue.runTask(() -> action.apply(link)));
+    }
+    if (!unstartedWrites.isEmpty()) {
+      keys.forEach(unstartedWrites::remove);
+    }
+    return queue.submit(keys, () -> action.apply(null));
+  }
+
+  private CompletableFuture<Reply> addToBatch(
+      List<Key> keys, Function<LinkedWrite, CompletableFuture<Reply>> action) {
+    Key key = keys.getFirst();
+    WriteBatch existing = unstartedWrites.get(key);
+    if (existing != null) {
+      return existing.addWrite(action);
+    }
+    WriteBatch batch = new WriteBatch(eventLoop);
+    CompletableFuture<Reply> reply = batch.addWrite(action);
+    unstartedWrites.put(key, batch);
+    var _ =
+        queue.submit(
+            keys,
+            () -> {
+              unstartedWrites.remove(key, batch);
+              return batch.runWrites();
+            });
+    return reply;
   }
 
   /**
@@ -230,6 +268,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
                     .action()
                     .run(call)
                     .exceptionally(failure -> convertFailure(command, call, failure));
+    LinkedWrite link = call.caller().linkedWrite();
+    if (link != null && link.overlapsPredecessor()) {
+      return task.get(); // It runs only behind a write that the gate has passed.
+    }
     return command.write()
         ? writeGate.runWrite(call, sequence, arrival, task)
         : writeGate.runRead(call, sequence, arrival, acceptsStaleData(command, call), task);

@@ -16,6 +16,7 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.security.Right;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import java.util.function.Predicate;
 
 /** The commands on strings. A string is a record whose only field is {@code _string}. */
 record StringCommands(RecordService records) {
-  private static final byte[] FIELD_NAME = "_string".getBytes(UTF_8);
+  private static final byte[] FIELD_NAME = WriteRequest.STRING_FIELD_NAME.getBytes(UTF_8);
   private static final int MAX_EXCHANGE_ATTEMPT_COUNT = 5;
   private static final Write EMPTY_UPDATE = Write.update(Map.of());
   private static final Reply WRONG_TYPE =

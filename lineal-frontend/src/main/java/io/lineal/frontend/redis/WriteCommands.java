@@ -3,6 +3,8 @@ package io.lineal.frontend.redis;
 import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
 import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
 
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealException;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** The commands that write. */
@@ -21,8 +24,10 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
         "HSET",
         -4,
         FIRST,
-        call -> setFields(call).thenApply(result -> Reply.integer(result.affectedCount())));
-    table.addWrite("HMSET", -4, FIRST, call -> setFields(call).thenApply(_ -> Reply.OK));
+        call ->
+            writeHash(call, parseUpdate(call, 2), result -> Reply.integer(result.affectedCount())));
+    table.addWrite(
+        "HMSET", -4, FIRST, call -> writeHash(call, parseUpdate(call, 2), _ -> Reply.OK));
     table.addWrite("HSETNX", 4, FIRST, this::setIfAbsent);
     table.addWrite("HINCRBY", 4, FIRST, this::incrementField);
     table.addWrite("HDEL", -3, FIRST, this::removeFields);
@@ -31,22 +36,31 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     table.addWrite("RECORD.SET", -5, FIRST, this::setRecord);
   }
 
-  private CompletableFuture<WriteResult> setFields(Invocation call) {
-    return records.write(call.caller(), call.getKey(), parseUpdate(call, 2), null);
-  }
-
   private CompletableFuture<Reply> setIfAbsent(Invocation call) {
     Write write = Write.setIfAbsent(call.getBytes(2), call.getBytes(3));
-    return records
-        .write(call.caller(), call.getKey(), write, null)
-        .thenApply(result -> Reply.flag(result.changed()));
+    return writeHash(call, write, result -> Reply.flag(result.changed()));
   }
 
   private CompletableFuture<Reply> incrementField(Invocation call) {
     Write write = Write.increment(call.getBytes(2), call.getInteger(3));
+    return writeHash(call, write, result -> Reply.integer(result.value()));
+  }
+
+  /** The master's test for a string would reveal an excluded field, which a read omits. */
+  private CompletableFuture<Reply> writeHash(
+      Invocation call, Write write, Function<WriteResult, Reply> format) {
+    boolean testsType = records.isCurrentFormat() && !call.caller().policy().hasExcludedFields();
     return records
-        .write(call.caller(), call.getKey(), write, null)
-        .thenApply(result -> Reply.integer(result.value()));
+        .write(call.caller(), call.getKey(), testsType ? write.ifTypeKept() : write, null)
+        .handle(
+            (result, failure) -> {
+              if (failure == null) {
+                return format.apply(result);
+              }
+              return LinealException.unwrap(failure) instanceof ConditionFailedException
+                  ? Reply.error("WRONGTYPE the key holds a string; expected a hash")
+                  : Errors.toReply(failure);
+            });
   }
 
   /** Parses the names and values that start at {@code startIndex}. */

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * reads count.
  *
  * @param sharedRead null if the request shares its read with no other
+ * @param linkedWrite null if the request is in no chain
  */
 public record Caller(
     AccessPolicy policy,
     ResultBudget results,
     long writeStartNanos,
     long readStartNanos,
-    @Nullable SharedRead sharedRead) {
+    @Nullable SharedRead sharedRead,
+    @Nullable LinkedWrite linkedWrite) {
   /** Returns the part of {@code record} that the caller may see, and charges for it. */
   VersionedRecord admitRecord(VersionedRecord record) {
     byte[] encoding = record.getEncoding();

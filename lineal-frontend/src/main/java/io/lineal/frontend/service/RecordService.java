@@ -17,6 +17,7 @@ import io.lineal.frontend.diagnosis.HotKeySampler;
 import io.lineal.frontend.monitor.RequestTimers;
 import io.lineal.frontend.monitor.RequestTimers.Operation;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
@@ -57,6 +58,9 @@ public final class RecordService {
   public CompletableFuture<VersionedRecord> read(
       Caller caller, Key key, ReadOptions requested, @Nullable Session session) {
     caller.policy().checkRead(key);
+    if (caller.linkedWrite() != null && caller.linkedWrite().overlapsPredecessor()) {
+      return failedFuture(new RefusedException(Status.NOT_ORDERED));
+    }
     Duration timeout =
         findRemainingTimeout(computeDeadline(caller.readStartNanos(), requested.timeout()));
     long now = System.nanoTime();
@@ -137,6 +141,7 @@ public final class RecordService {
     int siteCount = selectSiteCount(caller, write);
     long deadlineNanos = computeDeadline(caller.writeStartNanos(), write.getTimeout());
     Duration timeout = findRemainingTimeout(deadlineNanos);
+    Write linked = caller.linkedWrite() == null ? write : caller.linkedWrite().applyLink(write);
     return timers.measure(
         Operation.WRITE,
         System.nanoTime(),
@@ -144,7 +149,12 @@ public final class RecordService {
             ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
             : writer.writeAsync(
                 key,
-                write.withSiteCount(siteCount).withTimeout(timeout).withDeadline(deadlineNanos)));
+                linked.withSiteCount(siteCount).withTimeout(timeout).withDeadline(deadlineNanos)));
+  }
+
+  /** Returns true if every node knows the links and the conditions of this release. */
+  public boolean isCurrentFormat() {
+    return node.view().getFormatLevel() == FormatLevel.CURRENT;
   }
 
   /** Returns how many sites must have {@code write} before it is acknowledged. */

@@ -2,44 +2,105 @@ package io.lineal.frontend.redis;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.lineal.client.RefusedException;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
-import java.time.Duration;
+import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.Status;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A pipeline of writes to one key that takes longer than a write's timeout. */
+/** Pipelines of writes to one key, which would outlast their timeout at a commit for each. */
 final class LongPipelineTest {
-  private static final Duration COMMIT_DURATION = Duration.ofMillis(250);
+  @AutoClose private final TestNode node = new TestNode();
+  @AutoClose private final TestSocket socket = new TestSocket(node.getConfig(0).respPort());
 
-  /** These take 2.5 s, so the last one starts after its deadline. */
-  private static final int SLOW_WRITE_COUNT = 10;
+  LongPipelineTest() throws IOException {}
 
-  /** journal/bugs/276-pipeline-to-one-key-is-refused.md has the attempt that was undone. */
+  /** The third commit never ends. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 276: the late writes of a long pipeline are refused",
-      withExceptions = AssertionError.class)
-  void servesEveryWriteOfAPipelineThatMakesProgress() throws Exception {
-    try (TestNode node = new TestNode();
-        TestSocket socket = new TestSocket(node.getConfig(0).respPort())) {
-      List<CompletableFuture<Boolean>> gates =
-          Stream.generate(node.getSite()::holdNextWrite).limit(SLOW_WRITE_COUNT).toList();
-      socket.send(
-          IntStream.rangeClosed(0, SLOW_WRITE_COUNT)
-              .mapToObj(index -> "HSET k field" + index + " 1\r\n")
-              .collect(joining()));
-      for (CompletableFuture<Boolean> gate : gates) {
-        Thread.sleep(COMMIT_DURATION);
-        gate.complete(true);
-      }
+  void servesThePipelineInTwoCommits() throws IOException {
+    CompletableFuture<Boolean> first = node.getSite().holdNextWrite();
+    node.getSite().holdNextWrite().complete(true); // That of the other key.
+    node.getSite().holdNextWrite().complete(true);
+    var _ = node.getSite().holdNextWrite();
+    socket.send("INCR k\r\n".repeat(500) + "INCR last\r\n");
+    await().until(() -> node.getSite().get("last").isPresent());
+    first.complete(true);
 
-      assertThat(socket.readReplies(SLOW_WRITE_COUNT + 1)).containsOnly(":1");
+    assertThat(socket.readReplies(500))
+        .isEqualTo(IntStream.rangeClosed(1, 500).mapToObj(count -> ":" + count).toList());
+  }
+
+  /** Commands without an effect, with a read or with an error break the chain. */
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheOrderOfCommandsThatCannotOverlap(FormatLevel level) throws IOException {
+    node.setFormatLevel(level);
+
+    List<String> replies =
+        sendBehindHeldWrite(
+            true,
+            "SET k 5",
+            "SET k 6 NX",
+            "INCR k",
+            "GETSET k 10",
+            "INCRBY k x",
+            "DECR k",
+            "GET k",
+            "DEL k",
+            "DEL k",
+            "SETNX k a",
+            "INCR k",
+            "GETDEL k",
+            "INCR k");
+
+    assertThat(replies.stream().map(reply -> reply.split(" ", -1)[0]).collect(joining(" ")))
+        .isEqualTo(":1 +OK $-1 :6 6 -ERR :9 9 :1 :0 :1 -ERR a :1");
+  }
+
+  @Test
+  void runsNoWriteOfAChainBehindARefusedOne() throws IOException {
+    assertThat(sendBehindHeldWrite(false, "INCR k", "INCR k", "INCR k"))
+        .allMatch(reply -> reply.matches("-REFUSED .*unreachable"));
+    assertThat(node.getSite().get("k").isPresent()).isFalse();
+  }
+
+  @Test
+  void linksNoWriteBeforeAnUpgradeIsFinalized() throws IOException {
+    node.setFormatLevel(FormatLevel.PREVIOUS);
+    List<CompletableFuture<Boolean>> gates =
+        Stream.generate(node.getSite()::holdNextWrite).limit(4).toList();
+    socket.send("INCR k\r\n".repeat(4));
+
+    for (CompletableFuture<Boolean> gate : gates) {
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      gate.complete(true);
     }
+
+    assertThat(socket.readReplies(4)).containsExactly(":1", ":2", ":3", ":4");
+  }
+
+  /** Returns the replies to a first {@code INCR k} and to {@code commands}. */
+  private List<String> sendBehindHeldWrite(boolean firstSucceeds, String... commands)
+      throws IOException {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    socket.send(Stream.of(commands).collect(joining("\r\n", "INCR k\r\n", "\r\nINCR last\r\n")));
+    await().until(() -> node.getSite().get("last").isPresent());
+    if (firstSucceeds) {
+      gate.complete(true);
+    } else {
+      gate.completeExceptionally(new RefusedException(Status.UNREACHABLE));
+    }
+    return socket.readReplies(1 + commands.length);
   }
 }

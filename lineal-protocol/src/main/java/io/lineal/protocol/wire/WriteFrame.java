@@ -10,6 +10,9 @@ import io.netty.buffer.ByteBuf;
 public record WriteFrame(WriteRequest request) implements Frame {
   private static final Operation[] OPERATIONS = Operation.values();
 
+  /** Added to the operation code if the ID of a predecessor follows. */
+  private static final int PREDECESSOR_FLAG = 128;
+
   /** Returns true if the frame header at the start of {@code in} is that of a too large write. */
   public static boolean isOversized(ByteBuf in) {
     int start = in.readerIndex();
@@ -31,11 +34,15 @@ public record WriteFrame(WriteRequest request) implements Frame {
         .writeLongLE(request.condition())
         .writeByte(
             FrameEncoding.getCode(request.operation())
-                | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
+                | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0)
+                | (request.hasPredecessor() ? PREDECESSOR_FLAG : 0))
         .writeByte(request.siteCount())
         .writeByte(request.masterSite());
     if (hasExpiry) {
       out.writeLongLE(request.expiry().encode());
+    }
+    if (request.hasPredecessor()) {
+      out.writeLongLE(request.predecessorId());
     }
     FrameEncoding.writeShortBytes(out, request.key().getBytes());
     out.writeBytes(request.fields());
@@ -49,13 +56,17 @@ public record WriteFrame(WriteRequest request) implements Frame {
     int operationCode = in.readUnsignedByte();
     Operation operation =
         FrameEncoding.decodeEnum(
-            operationCode & ~ExpiryChange.OPERATION_FLAG, OPERATIONS, "operation");
+            operationCode & ~(ExpiryChange.OPERATION_FLAG | PREDECESSOR_FLAG),
+            OPERATIONS,
+            "operation");
     int siteCount = in.readByte();
     int masterSite = in.readByte();
     ExpiryChange expiry =
         (operationCode & ExpiryChange.OPERATION_FLAG) == 0
             ? ExpiryChange.DEFAULT
             : ExpiryChange.decode(in.readLongLE());
+    long predecessorId =
+        (operationCode & PREDECESSOR_FLAG) == 0 ? WriteRequest.NO_PREDECESSOR : in.readLongLE();
     Key key = Key.wrap(FrameEncoding.readShortBytes(in));
     byte[] fields = FrameEncoding.readRemainingBytes(in);
     return new WriteFrame(
@@ -69,6 +80,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
             condition,
             siteCount,
             masterSite,
-            expiry));
+            expiry,
+            predecessorId));
   }
 }

@@ -1,0 +1,28 @@
+package io.lineal.client;
+
+import io.lineal.protocol.WriteRequest;
+
+/**
+ * T6: the position of a write in a chain of writes to one key, which can all be sent at once. It is
+ * only for a node's front ends, at the current format level. Each link is for one write.
+ */
+public record WriteLink(long writeId, long predecessorId) {
+  private static final WriteIdGenerator WRITE_IDS = new WriteIdGenerator();
+
+  public static WriteLink createFirst() {
+    return new WriteLink(generateId(), WriteRequest.NO_PREDECESSOR);
+  }
+
+  public WriteLink createNext() {
+    return new WriteLink(generateId(), writeId);
+  }
+
+  public boolean hasPredecessor() {
+    return predecessorId != WriteRequest.NO_PREDECESSOR;
+  }
+
+  /** An odd ID is never {@code NO_PREDECESSOR}. */
+  private static long generateId() {
+    return WRITE_IDS.generateId() | 1;
+  }
+}
