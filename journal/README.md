@@ -78,6 +78,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Redis Cluster semantics on per-record masters](redis-frontend.md)
 - [Redis strings, and clients without cluster support](redis-strings.md)
 - [Not making Redis clients repeat writes](redis-resends.md)
+- [A connection's writes to one key](overlapping-writes.md)
 - [The CPU cost of a read through Redis and HTTP](frontend-read-path.md)
 - [A thousand clients with one request each](many-connections.md)
 - [Hot keys, slow requests and the status page's headline](diagnosis.md)

@@ -47,6 +47,15 @@ was sent 15 s later, and that one must be applied. A version condition closes th
 
 The same holds for a client's own queue, if it sends faster than the node runs its commands. The tests `RequestDeadlineTest.redisWriteThatTheNetworkDelaysOverwritesNoLaterOne` and `httpWriteThatTheNetworkDelaysOverwritesNoLaterOne` are expected to fail.
 
+## A cut between the client and the node
+
+"No fix is possible" was too strong for a direct connection: during a cut, the node's own segments go unanswered too. `CutDetector` sends a keepalive probe each second on the HTTP and Redis ports, and the kernel ends the connection after two.
+Linux sends no probe while output is unacknowledged, so a timer then reads `TCP_INFO`, and closes a connection that has retransmitted and heard nothing for 2 s. The delayed request then meets a reset.
+`TCP_USER_TIMEOUT` was rejected on paper, because it also ends a connection whose reader has closed its window.
+
+A cut can now delay a request by about 3 s, not for as long as it lasts. A proxy, and a request that the node has not been connected for, remain, and no server can see those.
+The cost is a probe each second on an idle connection, and a lost connection in any cut of 3 s. The test is `CutDetectorTest`.
+
 ## A write that waited in its sender's buffer
 
 A model tester suspected this from reading. While the node does not read, the receive buffer fills, and further writes wait at the sender. Afterwards a short read counted as proof of an empty backlog, so those writes got a new 2 s.

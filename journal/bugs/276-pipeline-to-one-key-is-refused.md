@@ -1,6 +1,6 @@
 # 276. A pipeline of writes to one key is refused after 2 s
 
-State: open
+State: fixed
 
 Found by a model tester of the clients. It came with the fix of [bug 27](027-queued-redis-write-outlives-deadline.md), and no release had it.
 
@@ -38,6 +38,11 @@ A `LATEST` read also no longer settled a write that its client had given up. The
 
 Rejected on paper: merging waiting writes into one, because versions and writes must match one to one (P9). Bug 27 explains why late writes that create keys, as in a bulk load, are unsafe.
 
+## The fix
+
+The writes overlap, and none starts late: [the design](../overlapping-writes.md). A bulk load names its connection `:bulk`.
+Writes that change nothing or read first still take a turn each, as do those to a key that stays at another site.
+
 ## Test
 
-`LongPipelineTest` is expected to fail.
+`LongPipelineTest`, `WriteChainScenarioTest`, `RequestDeadlineTest.runsTheLateWritesOfABulkLoad` and `FrontendClusterTest.pipelinedIncrementsOfOneKeyRunInOrder`.

@@ -32,7 +32,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | partly fixed; the rest is a limit |
 | [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
-| [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | open |
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
@@ -212,6 +211,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [273](273-large-commands-exclude-small-ones.md) | Commands with thousands of keys got those of other connections refused | fixed |
 | [274](274-ipv6-host-is-accepted.md) | The configuration accepted an IPv6 host, at which no node can listen | fixed |
 | [275](275-handover-fails-readiness-probes.md) | Each handover failed the readiness probes of several nodes | fixed |
+| [276](276-pipeline-to-one-key-is-refused.md) | A pipeline of writes to one key is refused after 2 s | fixed |
 | [277](277-go-redis-resends-pipeline.md) | go-redis applied the writes of a pipeline four times | fixed |
 | [278](278-read-retry-follows-later-write.md) | The retry of a pipelined read ran after the write behind it | fixed |
 | [279](279-bounded-feed-drops-batch.md) | `BoundedFeed` dropped a batch when it threw | fixed |
@@ -252,6 +252,9 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |
 | [390](390-readonly-reads-old-password.md) | After READONLY, a Redis connection read an old password | fixed |
 | [391](391-pipeline-outlasts-client-timeout.md) | A pipeline of remote reads outlasted its client's timeout, and its write was repeated | fixed |
+| [392](392-scan-of-large-slot-is-refused.md) | A SCAN of one large slot was refused for ever | fixed |
+| [393](393-scan-pattern-blocks-handshakes.md) | One client's SCAN pattern stopped all TLS handshakes | fixed |
+| [394](394-hset-changes-a-string.md) | HSET turned a string into a hash | fixed |
 | [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
 | [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
 

@@ -14,7 +14,7 @@ public interface NodeView {
   /** Returns true if the node has caught up and should receive traffic. */
   boolean isReady();
 
-  /** Returns true if an earlier process has run this node on its data directory. */
+  /** Returns true if an earlier process has run this node, on any data directory. */
   boolean hasRestarted();
 
   FormatLevel getFormatLevel();

@@ -161,7 +161,7 @@ final class FrontendClusterTest {
   @Test
   void pipelinedIncrementsOfOneKeyRunInOrder() throws Exception {
     for (StorageNodeConfig node : cluster.getConfig().getSite(0).storageNodes()) {
-      String key = "{counter}" + node.id();
+      String key = "pipelined";
       Address address = node.findStandaloneRespAddress().orElseThrow();
       try (Jedis jedis = new Jedis(address.host(), address.port(), (int) TIMEOUT.toMillis());
           Pipeline pipeline = jedis.pipelined()) {

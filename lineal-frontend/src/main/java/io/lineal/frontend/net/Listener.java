@@ -11,6 +11,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -122,6 +123,9 @@ public final class Listener implements AutoCloseable {
     }
     ArrivalTracker arrivals = ArrivalTracker.createForConnection(channel);
     channel.pipeline().addLast(arrivals);
+    if (channel instanceof EpollSocketChannel socket) {
+      channel.pipeline().addLast(new CutDetector(socket));
+    }
     if (tls != null) {
       channel.pipeline().addLast(tls.createServerHandler());
     }

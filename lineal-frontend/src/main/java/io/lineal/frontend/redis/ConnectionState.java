@@ -7,6 +7,7 @@ import io.lineal.security.Authenticator;
 import io.lineal.security.Principal;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What handshake commands have set on one connection. Confined to its event loop. */
@@ -36,6 +37,7 @@ final class ConnectionState {
   private String name = "";
   private boolean resp3;
   private boolean bulk;
+  private CompletableFuture<?> lastScan = CompletableFuture.completedFuture(true);
   private ReadOptions readOptions = ReadOptions.DEFAULT;
 
   /**
@@ -81,6 +83,15 @@ final class ConnectionState {
    */
   boolean isBulk() {
     return bulk;
+  }
+
+  CompletableFuture<?> getLastScan() {
+    return lastScan;
+  }
+
+  /** Keeps only the end of {@code scan}, and not its reply. */
+  void setLastScan(CompletableFuture<?> scan) {
+    lastScan = scan.handle((_, _) -> true);
   }
 
   boolean isResp3() {

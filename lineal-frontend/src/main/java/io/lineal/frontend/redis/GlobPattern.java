@@ -1,69 +1,106 @@
 package io.lineal.frontend.redis;
 
-/** A Redis glob pattern. Matching takes at most pattern length times text length steps. */
-record GlobPattern(byte[] pattern) {
-  private static final int MISMATCH = -1;
+import io.lineal.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A Redis glob pattern, as a bit-parallel automaton. State {@code n} means that the first {@code n}
+ * elements other than {@code *} have matched. A byte of the text costs one step for 64 elements,
+ * whatever the pattern. Not thread-safe.
+ */
+final class GlobPattern {
+  static final int MAX_PATTERN_BYTES = 8 * Limits.MAX_KEY_BYTES;
+
+  private static final int BYTE_VALUE_COUNT = 256;
+
+  private final int elementCount;
+  private final int wordCount;
+
+  /** For each byte value, {@link #wordCount} words with the states that it can leave. */
+  private final long[] transitions;
+
+  /** The states that a {@code *} follows, which every byte keeps. */
+  private final long[] loops;
+
+  private final long[] states;
+
+  GlobPattern(byte[] pattern) {
+    List<BitSet> elements = new ArrayList<>();
+    BitSet starStates = new BitSet();
+    // No key has a byte for any further element.
+    for (int index = 0; index < pattern.length && elements.size() <= Limits.MAX_KEY_BYTES; ) {
+      if (pattern[index] == '*') {
+        starStates.set(elements.size());
+        index++;
+      } else {
+        elements.add(new BitSet(BYTE_VALUE_COUNT));
+        index = parseElement(pattern, index, elements.getLast());
+      }
+    }
+    elementCount = elements.size();
+    wordCount = elementCount / Long.SIZE + 1;
+    transitions = new long[BYTE_VALUE_COUNT * wordCount];
+    loops = new long[wordCount];
+    states = new long[wordCount];
+    starStates.stream().forEach(state -> loops[state / Long.SIZE] |= 1L << state);
+    for (int state = 0; state < elementCount; state++) {
+      for (int value : elements.get(state).stream().toArray()) {
+        transitions[value * wordCount + state / Long.SIZE] |= 1L << state;
+      }
+    }
+  }
 
   boolean matches(byte[] text) {
-    int patternIndex = 0;
-    int textIndex = 0;
-    int afterStar = MISMATCH;
-    int starTextIndex = 0;
-    while (textIndex < text.length) {
-      if (isAt(patternIndex, '*')) {
-        afterStar = ++patternIndex;
-        starTextIndex = textIndex;
-        continue;
-      }
-      patternIndex = matchElement(patternIndex, text[textIndex++]);
-      if (patternIndex == MISMATCH) {
-        if (afterStar == MISMATCH) {
-          return false;
-        }
-        patternIndex = afterStar;
-        textIndex = ++starTextIndex;
+    Arrays.fill(states, 0);
+    states[0] = 1;
+    for (byte character : text) {
+      int offset = Byte.toUnsignedInt(character) * wordCount;
+      long carry = 0;
+      for (int word = 0; word < wordCount; word++) {
+        long advancing = states[word] & transitions[offset + word];
+        states[word] = (states[word] & loops[word]) | advancing << 1 | carry;
+        carry = advancing >>> (Long.SIZE - 1);
       }
     }
-    while (isAt(patternIndex, '*')) {
-      patternIndex++;
-    }
-    return patternIndex == pattern.length;
+    return (states[wordCount - 1] & 1L << elementCount) != 0;
   }
 
-  /** Returns the index after the element at {@code index} if it matches, else {@link #MISMATCH}. */
-  private int matchElement(int index, byte character) {
-    if (index == pattern.length) {
-      return MISMATCH;
+  /** Adds the bytes that the element at {@code index} matches, and returns the index after it. */
+  private static int parseElement(byte[] pattern, int index, BitSet values) {
+    if (pattern[index] == '[') {
+      return parseClass(pattern, index + 1, values);
     }
-    if (isAt(index, '[')) {
-      return matchClass(index + 1, character);
+    if (pattern[index] == '?') {
+      values.set(0, BYTE_VALUE_COUNT);
+      return index + 1;
     }
-    int literal = skipEscape(index);
-    return isAt(index, '?') || pattern[literal] == character ? literal + 1 : MISMATCH;
+    int literal = skipEscape(pattern, index);
+    values.set(Byte.toUnsignedInt(pattern[literal]));
+    return literal + 1;
   }
 
-  private int matchClass(int start, byte character) {
-    boolean negated = isAt(start, '^');
-    boolean found = false;
-    int value = Byte.toUnsignedInt(character);
+  private static int parseClass(byte[] pattern, int start, BitSet values) {
+    boolean negated = start < pattern.length && pattern[start] == '^';
     int index = negated ? start + 1 : start;
-    for (; index < pattern.length && !isAt(index, ']'); index++) {
-      index = skipEscape(index);
+    for (; index < pattern.length && pattern[index] != ']'; index++) {
+      index = skipEscape(pattern, index);
       int first = Byte.toUnsignedInt(pattern[index]);
-      if (isAt(index + 1, '-') && index + 2 < pattern.length) {
+      if (index + 2 < pattern.length && pattern[index + 1] == '-') {
         index += 2;
       }
       int last = Byte.toUnsignedInt(pattern[index]);
-      found |= value >= Math.min(first, last) && value <= Math.max(first, last);
+      values.set(Math.min(first, last), Math.max(first, last) + 1);
     }
-    return found == negated ? MISMATCH : Math.min(index + 1, pattern.length);
+    if (negated) {
+      values.flip(0, BYTE_VALUE_COUNT);
+    }
+    return index + 1;
   }
 
-  private int skipEscape(int index) {
-    return isAt(index, '\\') && index + 1 < pattern.length ? index + 1 : index;
-  }
-
-  private boolean isAt(int index, char character) {
-    return index < pattern.length && pattern[index] == character;
+  private static int skipEscape(byte[] pattern, int index) {
+    return pattern[index] == '\\' && index + 1 < pattern.length ? index + 1 : index;
   }
 }

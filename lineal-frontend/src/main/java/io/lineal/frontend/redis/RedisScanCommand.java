@@ -4,15 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
-import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.ScanCursors.State;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisScanCommand {
   private static final int DEFAULT_COUNT = 10;
-  private static final int KEY_OBJECT_BYTES = 48;
+
+  /** Matching must delay neither records nor the common pool, which runs the TLS handshakes. */
+  private static final Executor MATCHER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("redis-scan").factory());
 
   private final RecordService records;
   private final SlotMap slots;
@@ -35,81 +40,99 @@ final class RedisScanCommand {
   }
 
   void addTo(CommandTable table) {
-    table.addRead("SCAN", -2, CommandTable.Keys.NONE, this::scan);
+    table.addRead("SCAN", -2, CommandTable.Keys.NONE, this::enqueueScan);
+  }
+
+  /** A connection's scans run one at a time, so that all connections share the matcher fairly. */
+  private CompletableFuture<Reply> enqueueScan(Invocation call) {
+    CompletableFuture<Reply> reply =
+        call.connection().getLastScan().thenComposeAsync(_ -> scan(call), MATCHER);
+    call.connection().setLastScan(reply);
+    return reply;
   }
 
   private CompletableFuture<Reply> scan(Invocation call) {
     long cursor = Invocation.parseInteger(call.getBytes(1), "invalid cursor");
+    if (cursor < 0) {
+      throw new IllegalArgumentException("invalid cursor");
+    }
     int count = DEFAULT_COUNT;
-    GlobPattern pattern = new GlobPattern(new byte[] {'*'});
+    byte[] pattern = {'*'};
     Predicate<VersionedRecord> typeFilter = ReadCommands::hasFields;
     for (int index = 2; index < call.getWordCount(); index += 2) {
       switch (call.getKeyword(index)) {
         case "COUNT" -> count = parseCount(call.getInteger(index + 1));
-        case "MATCH" -> pattern = new GlobPattern(call.getBytes(index + 1));
+        case "MATCH" -> pattern = call.getBytes(index + 1);
         case "TYPE" -> typeFilter = createTypeFilter(call.getKeyword(index + 1));
         default -> throw Invocation.createSyntaxError("unknown option " + call.getKeyword(index));
       }
     }
-    State state = resumeScan(cursor);
-    List<Integer> ownerIds = state.ownerIds();
-    ScanPosition position = skipForeignSlots(state.position(), ownerIds);
-    if (position == null) {
-      return completedFuture(formatReply(0, List.of()));
-    }
-    GlobPattern keyPattern = pattern;
+    Limits.checkRange(
+        "the length of the pattern", pattern.length, 0, GlobPattern.MAX_PATTERN_BYTES);
+    GlobPattern keyPattern = new GlobPattern(pattern);
     Predicate<VersionedRecord> filter =
         typeFilter.and(record -> keyPattern.matches(record.getKey().getBytes()));
-    // Matching is quadratic in the worst case, so it stays off the threads that serve records.
-    CompletableFuture<RecordPage> firstPage = records.scan(call.caller(), position, count);
-    return cursor == 0 || cursors.isKnown(cursor)
-        ? firstPage.thenApplyAsync(page -> formatPage(page, filter, ownerIds))
-        : firstPage.thenComposeAsync(
-            page -> completeSlot(call, position.slot(), page, filter, new ArrayList<>()));
+    State state = resumeScan(cursor);
+    if (state == null) {
+      int slot = (int) (cursor % Slots.COUNT);
+      SlotPage keys = new SlotPage(call.caller().results(), slot, ScanCursors.getBucket(cursor));
+      return completeSlot(call, ScanPosition.atSlot(slot), count, filter, keys);
+    }
+    ScanPosition position = skipForeignSlots(state.position(), state.ownerIds());
+    return position == null
+        ? completedFuture(formatReply(0, List.of()))
+        : records
+            .scan(call.caller(), position, count)
+            .thenApplyAsync(page -> formatPage(page, filter, state.ownerIds(), cursor), MATCHER);
   }
 
   /**
-   * Adds {@code page} and the further pages of {@code slot} to {@code keys}. An unknown cursor
-   * resumes at the start of its slot, so a reply that ended within the slot might never advance.
+   * Adds the rest of the slot of {@code keys}. An unknown cursor resumes at the start of its slot,
+   * so a reply that ended at a key within the slot might never advance.
    */
   private CompletableFuture<Reply> completeSlot(
       Invocation call,
-      int slot,
-      RecordPage page,
+      ScanPosition position,
+      int count,
       Predicate<VersionedRecord> filter,
-      List<Reply> keys) {
-    ResultBudget budget = call.caller().results();
-    for (VersionedRecord record : page.records()) {
-      budget.releaseBytes(record.getEncoding().length);
-      if (filter.test(record)) {
-        budget.reserveBytes(KEY_OBJECT_BYTES + record.getKey().getBytes().length);
-        keys.add(Reply.bulk(record.getKey().getBytes()));
-      }
+      SlotPage keys) {
+    Function<RecordPage, CompletableFuture<Reply>> addPage =
+        page -> {
+          for (VersionedRecord record : page.records()) {
+            call.caller().results().releaseBytes(record.getEncoding().length);
+            if (filter.test(record)) {
+              keys.addKey(record.getKey());
+            }
+          }
+          ScanPosition next = page.next();
+          if (next != null && next.slot() <= keys.getSlot()) {
+            int nextCount =
+                Math.clamp(2L * page.records().size(), DEFAULT_COUNT, Limits.MAX_MULTI_READ_KEYS);
+            return completeSlot(call, next, nextCount, filter, keys);
+          }
+          return completedFuture(formatReply(createCursor(keys, next), keys.getKeys()));
+        };
+    return records.scan(call.caller(), position, count).thenComposeAsync(addPage, MATCHER);
+  }
+
+  private long createCursor(SlotPage keys, @Nullable ScanPosition next) {
+    if (keys.getEndBucket() < SlotPage.BUCKET_COUNT) {
+      return ScanCursors.createBucketCursor(keys.getSlot(), keys.getEndBucket());
     }
-    ScanPosition next = page.next();
-    if (next == null || next.slot() > slot) {
-      long cursor = next == null ? 0 : cursors.createCursor(new State(next, null));
-      return completedFuture(formatReply(cursor, keys));
-    }
-    return records
-        .scan(
-            call.caller(),
-            next,
-            Math.clamp(2L * page.records().size(), DEFAULT_COUNT, Limits.MAX_MULTI_READ_KEYS))
-        .thenComposeAsync(nextPage -> completeSlot(call, slot, nextPage, filter, keys));
+    return next == null ? 0 : cursors.createCursor(new State(next, null), /* usedCursor= */ 0);
   }
 
   /**
-   * After a leader change, a partition may have moved to a node that the client has already
-   * scanned, so the scan starts again and covers every slot.
+   * Returns null for an unknown cursor. After a leader change, a partition may have moved to a node
+   * that the client has already scanned, so the scan starts again and covers every slot.
    */
-  private State resumeScan(long cursor) {
+  private @Nullable State resumeScan(long cursor) {
     List<Integer> ownerIds = coverage.getOwnerIds(slots);
     if (cursor == 0) {
       return new State(ScanPosition.atSlot(0), ownerIds);
     }
-    State state = cursors.getState(cursor);
-    return state.ownerIds() == null || state.ownerIds().equals(ownerIds)
+    State state = cursors.findState(cursor);
+    return state == null || state.ownerIds() == null || state.ownerIds().equals(ownerIds)
         ? state
         : new State(ScanPosition.atSlot(0), null);
   }
@@ -128,20 +151,25 @@ final class RedisScanCommand {
   }
 
   private Reply formatPage(
-      RecordPage page, Predicate<VersionedRecord> filter, @Nullable List<Integer> ownerIds) {
-    List<Reply> keys =
+      RecordPage page,
+      Predicate<VersionedRecord> filter,
+      @Nullable List<Integer> ownerIds,
+      long usedCursor) {
+    List<Key> keys =
         page.records().stream()
             .filter(filter)
             .map(VersionedRecord::getKey)
             .filter(key -> findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot())
-            .map(key -> Reply.bulk(key.getBytes()))
             .toList();
     ScanPosition next = page.next() == null ? null : skipForeignSlots(page.next(), ownerIds);
-    return formatReply(next == null ? 0 : cursors.createCursor(new State(next, ownerIds)), keys);
+    return formatReply(
+        next == null ? 0 : cursors.createCursor(new State(next, ownerIds), usedCursor), keys);
   }
 
-  private static Reply formatReply(long cursor, List<Reply> keys) {
-    return Reply.array(Reply.bulk(Long.toString(cursor)), Reply.array(keys));
+  private static Reply formatReply(long cursor, List<Key> keys) {
+    return Reply.array(
+        Reply.bulk(Long.toString(cursor)),
+        Reply.array(keys.stream().map(key -> Reply.bulk(key.getBytes())).toList()));
   }
 
   private int findCoveredSlot(int slot, @Nullable List<Integer> ownerIds) {

@@ -16,7 +16,7 @@ import java.util.Set;
  * masters of a topology that can be of any age, one after another, and gets no redirect. So a port
  * keeps covering every partition for which a client can have seen it listed, and also those of
  * which its node is the preferred leader. A node that has restarted does not know what it led
- * before, so it covers all its replicas. Keys can then repeat, as Redis allows. Thread-safe.
+ * before, so it covers all partitions. Keys can then repeat, as Redis allows. Thread-safe.
  */
 public final class ScanCoverage {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
@@ -68,7 +68,7 @@ public final class ScanCoverage {
       }
       if (preferredId == selfId
           || (leaderId == selfId && settledPartitions.contains(partition))
-          || (node.view().hasRestarted() && assignment.listNodes().contains(selfId))) {
+          || node.view().hasRestarted()) {
         int threadCount = node.config().settings().storageThreads();
         int portIndex =
             node.self().getRespPortIndex(placement.getShard(node.self(), partition, threadCount));

@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Maps scan positions, which contain a key, to the numbers that Redis clients require. A cursor is
  * a random ID and a slot. If the ID has been evicted or the node has restarted, the scan resumes at
  * the start of the slot and covers the slots of all nodes: it may repeat keys, as Redis may, but it
- * misses none. So it does at another node, behind a load balancer. Thread-safe.
+ * misses none. So it does at another node, behind a load balancer. The highest IDs need no table:
+ * they name a bucket of a {@link SlotPage}. Thread-safe.
  */
 final class ScanCursors {
   static final int CAPACITY = 4096;
 
   /** Keeps cursors below 2^53, so that JavaScript numbers hold them exactly. */
-  private static final long ID_BOUND = (1L << 53) / Slots.COUNT;
+  private static final long ID_BOUND = (1L << 53) / Slots.COUNT - SlotPage.BUCKET_COUNT;
 
   /**
    * The state of one scan.
@@ -28,27 +29,40 @@ final class ScanCursors {
    */
   record State(ScanPosition position, @Nullable List<Integer> ownerIds) {}
 
-  private final SequencedMap<Long, State> states = new LinkedHashMap<>();
+  private record Entry(State state, long previousCursor) {}
 
-  synchronized long createCursor(State state) {
+  private final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
+
+  /**
+   * Returns the cursor that follows {@code usedCursor}. That one stays for a retry, and the one
+   * before it is dropped, so that a fast scan does not evict the cursors of slow ones.
+   */
+  synchronized long createCursor(State state, long usedCursor) {
+    Entry used = entries.get(usedCursor);
+    if (used != null) {
+      entries.remove(used.previousCursor());
+    }
     long cursor =
         ThreadLocalRandom.current().nextLong(1, ID_BOUND) * Slots.COUNT + state.position().slot();
-    states.put(cursor, state);
-    if (states.size() > CAPACITY) {
-      states.pollFirstEntry();
+    entries.put(cursor, new Entry(state, usedCursor));
+    if (entries.size() > CAPACITY) {
+      entries.pollFirstEntry();
     }
     return cursor;
   }
 
-  synchronized boolean isKnown(long cursor) {
-    return states.containsKey(cursor);
+  static long createBucketCursor(int slot, int bucket) {
+    return (ID_BOUND + bucket) * Slots.COUNT + slot;
   }
 
-  synchronized State getState(long cursor) {
-    if (cursor < 0) {
-      throw new IllegalArgumentException("invalid cursor");
-    }
-    return states.getOrDefault(
-        cursor, new State(ScanPosition.atSlot((int) (cursor % Slots.COUNT)), null));
+  /** Returns the bucket at which an unknown {@code cursor} resumes its slot. */
+  static int getBucket(long cursor) {
+    long bucket = cursor / Slots.COUNT - ID_BOUND;
+    return bucket > 0 && bucket < SlotPage.BUCKET_COUNT ? (int) bucket : 0;
+  }
+
+  synchronized @Nullable State findState(long cursor) {
+    Entry entry = entries.get(cursor);
+    return entry == null ? null : entry.state();
   }
 }

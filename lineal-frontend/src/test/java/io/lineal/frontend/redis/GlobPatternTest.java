@@ -12,6 +12,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.StringLength;
 
 final class GlobPatternTest {
@@ -33,9 +34,15 @@ final class GlobPatternTest {
   @Property(seed = "1", tries = 5000)
   void agreesWithARegularExpression(
       @ForAll("elements") List<Map.Entry<String, String>> elements,
-      @ForAll @Chars({'a', 'b', 'c', '*'}) @StringLength(max = 5) String text) {
-    String glob = elements.stream().map(Map.Entry::getKey).collect(Collectors.joining());
-    String regex = elements.stream().map(Map.Entry::getValue).collect(Collectors.joining());
+      @ForAll @Chars({'a', 'b', 'c', '*'}) @StringLength(max = 5) String suffix,
+      @ForAll @IntRange(min = 55, max = 65) int prefixLength,
+      @ForAll boolean hasPrefix) {
+    // The prefix moves the elements across the boundary between two words of the automaton.
+    String prefix = hasPrefix ? "a".repeat(prefixLength) : "";
+    String text = prefix + suffix;
+    String glob = prefix + elements.stream().map(Map.Entry::getKey).collect(Collectors.joining());
+    String regex =
+        prefix + elements.stream().map(Map.Entry::getValue).collect(Collectors.joining());
     assertThat(new GlobPattern(glob.getBytes(US_ASCII)).matches(text.getBytes(US_ASCII)))
         .isEqualTo(text.matches(regex));
   }

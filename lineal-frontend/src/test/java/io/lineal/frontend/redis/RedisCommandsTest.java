@@ -6,13 +6,16 @@ import static org.awaitility.Awaitility.await;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.Write;
+import io.lineal.config.Settings;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
+import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -336,18 +339,53 @@ final class RedisCommandsTest {
     return found;
   }
 
+  /** The slot's keys have twice the bytes of the port's buffers. */
   @Test
-  void resumesAnEvictedCursorAtTheStartOfItsSlot() {
-    ScanCursors cursors = new ScanCursors();
-    long cursor =
-        cursors.createCursor(new ScanCursors.State(ScanPosition.after(Key.of("b")), List.of(0, 1)));
-    for (int index = 0; index < ScanCursors.CAPACITY; index++) {
-      cursors.createCursor(new ScanCursors.State(ScanPosition.atSlot(0), null));
+  void scanWithAnUnknownCursorReturnsALargeSlotInParts() throws IOException {
+    Duration timeout = Duration.ofMinutes(1);
+    List<String> keys =
+        IntStream.range(0, 20_000).mapToObj(index -> "{b}" + "x".repeat(50) + index).toList();
+    try (TestNode limited =
+            new TestNode(Settings.DEFAULTS, new ConnectionLimits(8, 1 << 20, timeout, timeout));
+        TestSocket connection = new TestSocket(limited.getConfig(0).respPort())) {
+      keys.forEach(key -> limited.getSite().update(key, Map.of("x", "1")));
+      List<String> found = new ArrayList<>();
+      String cursor = Integer.toString(Slots.COUNT + Key.of("b").getSlot());
+      while (!cursor.equals("0")) {
+        String reply = connection.call("SCAN " + cursor);
+        assertThat(reply).startsWith("[");
+        List<String> words = List.of(reply.split("[\\[\\] ]+"));
+        cursor = words.get(1);
+        found.addAll(words.subList(2, words.size()));
+      }
+
+      assertThat(found.stream().sorted()).isEqualTo(keys.stream().sorted().toList());
     }
-    ScanCursors.State resumed = cursors.getState(cursor);
-    assertThat(resumed.ownerIds()).isNull();
-    assertThat(resumed.position().slot()).isEqualTo(3300);
-    assertThat(resumed.position().afterKey()).isEmpty();
+  }
+
+  @Test
+  void evictsACursorForManyScansButNotForManyPagesOfOne() {
+    ScanCursors cursors = new ScanCursors();
+    ScanCursors.State state = new ScanCursors.State(ScanPosition.after(Key.of("b")), List.of(0, 1));
+    long slowCursor = cursors.createCursor(state, 0);
+    long fastCursor = 0;
+    for (int index = 0; index < 2 * ScanCursors.CAPACITY; index++) {
+      fastCursor = cursors.createCursor(state, fastCursor);
+    }
+    assertThat(cursors.findState(slowCursor)).isEqualTo(state);
+
+    for (int index = 0; index < ScanCursors.CAPACITY; index++) {
+      cursors.createCursor(state, 0);
+    }
+    assertThat(cursors.findState(slowCursor)).isNull();
+    assertThat(slowCursor % Slots.COUNT).isEqualTo(3300);
+    assertThat(ScanCursors.getBucket(slowCursor)).isZero();
+  }
+
+  @Test
+  void refusesAPatternAboveItsLimit() throws IOException {
+    assertThat(socket.call("SCAN 0 MATCH *[" + "Z".repeat(GlobPattern.MAX_PATTERN_BYTES) + "]"))
+        .startsWith("-ERR the length of the pattern");
   }
 
   @Test
