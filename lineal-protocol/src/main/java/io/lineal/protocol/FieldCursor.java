@@ -59,6 +59,11 @@ public final class FieldCursor {
     return true;
   }
 
+  /** Returns the number of fields after the current one. */
+  public int getRemainingCount() {
+    return remainingCount;
+  }
+
   public byte[] getArray() {
     return bytes;
   }

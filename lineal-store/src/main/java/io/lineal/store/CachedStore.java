@@ -4,6 +4,7 @@ import io.lineal.core.StoreStatistics;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -40,6 +41,11 @@ final class CachedStore implements PartitionStore {
 
   /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
   private static final double OUTLINE_DELTA_FRACTION = 0.98;
+
+  /**
+   * Below this part of their memory, as in the replay after a restart, deltas are not compressed.
+   */
+  private static final double RAW_DELTA_FRACTION = 0.4;
 
   private static final double WARM_FRACTION = 0.9;
 
@@ -87,7 +93,8 @@ final class CachedStore implements PartitionStore {
       Runnable onClose) {
     this.slots = slots;
     this.cache = new RecordCache(pool);
-    this.updater = new RecordUpdater(cache);
+    RecordBuffer buffer = new RecordBuffer(cache);
+    this.updater = new RecordUpdater(cache, buffer);
     this.log = log;
     this.tasks = tasks;
     this.memoryBytes = memoryBytes;
@@ -98,7 +105,7 @@ final class CachedStore implements PartitionStore {
     cleaner = new Cleaner(log, tasks, new Access(), maxSegmentAge);
     warmer = new Warmer(log, tasks, new Access());
     fileScanner = new FileScanner(cache, log, tasks);
-    writeBack = new WriteBack(cache, log, cleaner::isBehind);
+    writeBack = new WriteBack(cache, buffer, log, cleaner, () -> areDeltasAbove(1));
     flusher = new Flusher(cache, log, writeBack, tasks);
     evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
@@ -168,8 +175,10 @@ final class CachedStore implements PartitionStore {
   @Override
   public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
-    if (!updater.tryPatch(handle, source, sourceOffset)) {
-      byte[] record = updater.mergeRecord(handle, source, sourceOffset);
+    if (updater.tryApplyDelta(key, handle, source, sourceOffset)) {
+      evictor.scheduleIfNeeded();
+    } else {
+      byte[] record = FieldMerger.applyDelta(cache.copyRecord(handle), source, sourceOffset);
       put(key, record, 0, record.length);
     }
   }
@@ -191,7 +200,7 @@ final class CachedStore implements PartitionStore {
     if (cell == RecordCache.NONE) {
       log.getIndex().addIfAbsent(key);
     }
-    cache.put(key, cell, source, sourceOffset, length);
+    cache.setTag(cache.put(key, cell, source, sourceOffset, length), ChangedFields.ALL);
     log.getExpiries()
         .put(
             key,
@@ -226,22 +235,14 @@ final class CachedStore implements PartitionStore {
     if (isUnreadable(key)) {
       cache.remove(cache.find(key));
     }
-    log.addDelta(key, source, sourceOffset, length);
+    log.addDelta(key, source, sourceOffset, length, areDeltasAbove(RAW_DELTA_FRACTION));
     evictor.scheduleIfNeeded();
   }
 
   @Override
   public boolean isUnreadable(Key key) {
-    long cell = loader.isPlaceholder(key) ? cache.find(key) : RecordCache.NONE;
-    if (cell == RecordCache.NONE
-        || cache.isDirty(cell)
-        || cache.getLength(cell) != RecordFormat.HEADER_BYTES) {
-      return false;
-    }
-    byte[] header = new byte[RecordFormat.HEADER_BYTES];
-    cache.read(cell, 0, header, 0, header.length);
-    IndexEntry entry = log.getIndex().find(key);
-    return RecordFormat.isDamaged(header, 0) && entry != null && !entry.isPlaceholder();
+    IndexEntry entry = loader.isPlaceholder(key) ? log.getIndex().find(key) : null;
+    return entry != null && !entry.isPlaceholder();
   }
 
   @Override
@@ -451,7 +452,7 @@ final class CachedStore implements PartitionStore {
   }
 
   private boolean areDeltasAbove(double fraction) {
-    return log.getDeltaCells().isAbove(fraction, getMaxDeltaBytes());
+    return log.getDeltas().getCells().isAbove(fraction, getMaxDeltaBytes());
   }
 
   private long getMaxDeltaBytes() {
@@ -463,7 +464,7 @@ final class CachedStore implements PartitionStore {
   }
 
   private long getDeltaBytes() {
-    return log.getDeltaCells().getUsedBytes();
+    return log.getDeltas().getCells().getUsedBytes();
   }
 
   /** Returns the memory for cached records and deltas together. */
@@ -503,8 +504,8 @@ final class CachedStore implements PartitionStore {
     }
 
     @Override
-    public double getDeltaMemoryUsage() {
-      return getDeltaBytes() / (getMaxDeltaBytes() + 1.0);
+    public long getMaxDeltaBytes() {
+      return CachedStore.this.getMaxDeltaBytes();
     }
 
     @Override
@@ -514,17 +515,23 @@ final class CachedStore implements PartitionStore {
         return;
       }
       cache.addClean(key, record, length);
+      writeBack.releaseDeltaBody(key);
       evictor.scheduleIfNeeded();
     }
 
     @Override
     public boolean tryWriteBack(Key key) {
       long cell = cache.find(key);
-      if (cell == RecordCache.NONE || (loader.isPlaceholder(key) && !cache.isDirty(cell))) {
+      if (cell == RecordCache.NONE || loader.isPlaceholder(key)) {
         return false;
       }
       writeBack.writeRecord(key, cell);
       return true;
+    }
+
+    @Override
+    public void writeChanges(Key key) {
+      writeBack.writeChanges(key, cache.find(key));
     }
 
     @Override

@@ -64,16 +64,12 @@ final class Evictor {
 
   /** Returns the cost. While the disk is behind, reads still get the room of clean records. */
   private int evictOrRetain(long cell) {
-    int cost = EVICTION_COST;
-    if (cache.isDirty(cell)) {
-      if (!writeBack.canWrite()) {
-        cache.retain(cell);
-        return 0;
-      }
-      cost +=
-          EVICTION_COST + writeBack.writeRecord(cache.getKey(cell), cell) / WRITTEN_BYTES_PER_COST;
+    int length = writeBack.tryPrepareEviction(cell);
+    if (length < 0) {
+      cache.retain(cell);
+      return 0;
     }
     cache.evict(cell);
-    return cost;
+    return length == 0 ? EVICTION_COST : 2 * EVICTION_COST + length / WRITTEN_BYTES_PER_COST;
   }
 }

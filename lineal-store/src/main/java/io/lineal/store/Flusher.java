@@ -42,7 +42,7 @@ final class Flusher {
     this.writeBack = writeBack;
     this.tasks = tasks;
     dirtyRecords = cache.getDirtySet();
-    dirtyDeltas = log.getDeltaCells().getDirtySet();
+    dirtyDeltas = log.getDeltas().getCells().getDirtySet();
   }
 
   void startFlush(long durationNanos, Runnable onDurable) {
@@ -101,10 +101,10 @@ final class Flusher {
   /** Returns the length of the record or delta. */
   private int writeOldestCell() {
     if (dirtyRecords.getGroupSize(0) == 0) {
-      return log.appendDelta(log.getDeltaCells().getCell(dirtyDeltas.findOldestId()));
+      return log.appendDelta(log.getDeltas().getCells().getCell(dirtyDeltas.findOldestId()));
     }
     long cell = cache.getCell(dirtyRecords.findOldestId());
-    return writeBack.writeRecord(cache.getKey(cell), cell);
+    return writeBack.writeChanges(cache.getKey(cell), cell);
   }
 
   private void commitWrittenFlushes() {

@@ -53,9 +53,13 @@ final class Loader {
     }
   }
 
-  /** Returns true if the key's cached record may stand in for one that is still on the disk. */
+  /** Returns true if the key's cached record is a placeholder that a failed read has left. */
   boolean isPlaceholder(Key key) {
-    return placeholderKeys.contains(key);
+    long cell = placeholderKeys.contains(key) ? cache.find(key) : RecordCache.NONE;
+    return cell != RecordCache.NONE
+        && !cache.isDirty(cell)
+        && cache.getLength(cell) == RecordFormat.HEADER_BYTES
+        && RecordFormat.isDamaged(cache.copyRecord(cell), 0);
   }
 
   private void retryLoad(Key key) {
@@ -89,10 +93,9 @@ final class Loader {
   }
 
   private void dropPlaceholder(Key key) {
-    placeholderKeys.remove(key);
-    long cell = cache.find(key);
-    if (cell != RecordCache.NONE && !cache.isDirty(cell)) {
-      cache.remove(cell);
+    if (isPlaceholder(key)) {
+      cache.remove(cache.find(key));
     }
+    placeholderKeys.remove(key);
   }
 }

@@ -2,35 +2,46 @@ package io.lineal.store;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 
-/** Applies deltas to cached records. */
+/** Applies deltas to cached records, and keeps their {@link ChangedFields} in the cells' tags. */
 final class RecordUpdater {
-  /** Covers the directory of a typical record, and no more than a prefetch has loaded. */
-  private static final int FIRST_READ_BYTES = 208;
-
   private final RecordCache cache;
-  private byte[] record = new byte[FIRST_READ_BYTES];
+  private final RecordBuffer buffer;
+  private byte[] merged = Bytes.EMPTY;
   private int[] valueOffsets = {};
 
-  RecordUpdater(RecordCache cache) {
+  RecordUpdater(RecordCache cache, RecordBuffer buffer) {
     this.cache = cache;
+    this.buffer = buffer;
   }
 
-  /** Overwrites values if the delta leaves the record's directory as it is. */
-  boolean tryPatch(long cell, byte[] delta, int offset) {
-    readDirectory(cell);
+  /** Returns false, and changes nothing, if the record or the delta has an expiry time. */
+  boolean tryApplyDelta(Key key, long cell, byte[] delta, int offset) {
+    byte[] record = buffer.readDirectory(cell);
     if (RecordFormat.hasExpiry(record, 0) || RecordFormat.hasExpiry(delta, offset)) {
       return false;
     }
+    if (!tryPatch(cell, record, delta, offset)) {
+      mergeDelta(key, cell, delta, offset);
+    }
+    return true;
+  }
+
+  /** Overwrites values if the delta leaves the directory of {@code record} as it is. */
+  private boolean tryPatch(long cell, byte[] record, byte[] delta, int offset) {
+    int fieldCount = FieldsFormat.getCount(record, HEADER_BYTES);
     int changeCount = FieldsFormat.getCount(delta, offset + HEADER_BYTES);
     if (valueOffsets.length < changeCount) {
       valueOffsets = new int[changeCount];
     }
+    long mask = cache.getTag(cell);
     FieldCursor existing = new FieldCursor(record, HEADER_BYTES);
     FieldCursor change = new FieldCursor(delta, offset + HEADER_BYTES);
     for (int index = 0; change.next(); index++) {
@@ -40,6 +51,7 @@ final class RecordUpdater {
         return false;
       }
       valueOffsets[index] = existing.getValueOffset();
+      mask |= ChangedFields.getBit(fieldCount - 1 - existing.getRemainingCount(), fieldCount);
     }
     change = new FieldCursor(delta, offset + HEADER_BYTES);
     for (int index = 0; change.next(); index++) {
@@ -47,30 +59,15 @@ final class RecordUpdater {
           cell, valueOffsets[index], delta, change.getValueOffset(), change.getValueLength());
     }
     cache.patch(cell, 0, delta, offset, HEADER_BYTES);
+    cache.setTag(cell, mask);
     return true;
   }
 
-  /** Returns the record that the delta makes of the one in {@code cell}. */
-  byte[] mergeRecord(long cell, byte[] delta, int offset) {
-    readPrefix(cell, cache.getLength(cell));
-    return FieldMerger.applyDelta(record, delta, offset);
-  }
-
-  private void readDirectory(long cell) {
-    readPrefix(cell, Math.min(cache.getLength(cell), FIRST_READ_BYTES));
-    if (!RecordFormat.isPresent(record, 0)) {
-      throw new IllegalArgumentException("a delta needs a present record");
-    }
-    int directoryEnd = HEADER_BYTES + FieldsFormat.getValuesOffset(record, HEADER_BYTES);
-    if (directoryEnd > FIRST_READ_BYTES) {
-      readPrefix(cell, directoryEnd);
-    }
-  }
-
-  private void readPrefix(long cell, int length) {
-    if (record.length < length) {
-      record = new byte[Math.min(2 * length, RecordFormat.MAX_BYTES)];
-    }
-    cache.read(cell, 0, record, 0, length);
+  private void mergeDelta(Key key, long cell, byte[] delta, int offset) {
+    byte[] record = buffer.readRecord(cell);
+    FieldMerger merger = new FieldMerger(record, delta, offset + HEADER_BYTES);
+    merged = merger.writeDeltaResult(merged);
+    long mask = ChangedFields.addDelta(record, cache.getTag(cell), delta, offset, merged);
+    cache.setTag(cache.put(key, cell, merged, 0, HEADER_BYTES + merger.getFieldsLength()), mask);
   }
 }

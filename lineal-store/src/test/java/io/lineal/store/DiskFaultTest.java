@@ -7,9 +7,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -45,6 +45,7 @@ final class DiskFaultTest {
   private final Random random = new Random(1);
   private final SimulatedDirectory directory = new SimulatedDirectory();
   private SimulatedMachine machine = new SimulatedMachine(directory, pool, CACHE_BYTES, random);
+  private final long initialDeltaBytes = machine.store.getStatistics().deltaBytes();
 
   DiskFaultTest() throws IOException {
     putRecords(0, RECORD_COUNT, 1);
@@ -234,6 +235,56 @@ final class DiskFaultTest {
     assertThat(machine.damagedKeys).containsOnly(key);
   }
 
+  /** The timeout of a placeholder must not drop the only copy of a later delta's fields. */
+  @Test
+  void repairedRecordKeepsItsDeltaAfterThePlaceholderTimeout() throws IOException {
+    directory.getBytes("0.segment")[100] ^= 1;
+    restartMachine();
+    Key key = verifyRecords(machine).getFirst();
+
+    byte[] expected = putRecordWithCachedDelta(key);
+    machine.runFor(Duration.ofSeconds(6));
+
+    assertThat(machine.blocking.get(key)).isEqualTo(expected);
+  }
+
+  @Test
+  void damagedDeltaOfACachedRecordGivesPlaceholderOfItsVersion() throws IOException {
+    Key key = createKey(0);
+    putRecordWithCachedDelta(key);
+    findInFiles("changed value").forEach((name, offset) -> directory.getBytes(name)[offset] ^= 1);
+
+    restartMachine();
+
+    assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
+    assertThat(machine.damagedKeys).containsOnly(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earlier value", "changed value"})
+  void cleanerRewritesDamagedEntryOfACachedRecord(String damagedText) throws IOException {
+    Key key = createKey(0);
+    byte[] expected = putRecordWithCachedDelta(key);
+    findInFiles(damagedText).forEach((name, offset) -> directory.getBytes(name)[offset] ^= 1);
+
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(3));
+    restartMachine();
+
+    assertThat(machine.blocking.get(key)).isEqualTo(expected);
+  }
+
+  @Test
+  void valueThatADeltaHasOverwrittenLeavesTheFilesAtTheFileAge() {
+    putRecordWithCachedDelta(createKey(0));
+    assertThat(findInFiles("earlier value")).isNotEmpty();
+
+    machine.stepWallClock(Duration.ofHours(25));
+    machine.runFor(Duration.ofMinutes(3));
+
+    assertThat(findInFiles("earlier value")).isEmpty();
+  }
+
   @Test
   void truncatedFileLosesNoRecordUnnoticed() throws IOException {
     for (String name : List.of("manifest.0", "manifest.1", "0.segment")) {
@@ -398,14 +449,22 @@ final class DiskFaultTest {
   }
 
   private static byte[] createRecordWithField(long version, String value) {
+    return createRecord(
+        version, new FieldsBuilder().set(new byte[] {'f'}, value.getBytes(ISO_8859_1)));
+  }
+
+  /** Checkpoints a cached record, then a small change of it. Returns the changed record. */
+  private byte[] putRecordWithCachedDelta(Key key) {
+    FieldsBuilder fields = new FieldsBuilder().set(new byte[] {'a'}, new byte[RECORD_BYTES]);
     byte[] record =
-        new ByteSink(0)
-            .put(new byte[RecordFormat.HEADER_BYTES])
-            .put(new FieldsBuilder().set(new byte[] {'f'}, value.getBytes(ISO_8859_1)).build())
-            .finish();
-    RecordFormat.setState(record, version, 0, true);
-    RecordFormat.setLastMutation(record, 1, version);
-    return record;
+        createRecord(1, fields.set(new byte[] {'f'}, "earlier value".getBytes(ISO_8859_1)));
+    byte[] delta = createRecordWithField(2, "changed value");
+    machine.blocking.put(key, record);
+    machine.blocking.flush();
+    machine.blocking.applyDelta(key, delta);
+    machine.blocking.flush();
+    assertThat(machine.store.getStatistics().deltaBytes()).isGreaterThan(initialDeltaBytes);
+    return FieldMerger.applyDelta(record, delta, 0);
   }
 
   /** Gives each of the first {@code count} keys a durable delta. */

@@ -104,8 +104,10 @@ final class PowerLossTest {
     machine.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
     if (choice < 300) {
       machine.store.load(key, () -> verifyCached(machine, key));
-    } else if (choice < 550) {
+    } else if (choice < 500) {
       putRecord(machine, key);
+    } else if (choice < 620) {
+      machine.store.load(key, () -> updateCached(machine, key));
     } else if (choice < 900) {
       putDelta(machine, key);
     } else if (choice < 975) {
@@ -141,6 +143,18 @@ final class PowerLossTest {
       machine.store.putDelta(key, delta, 0, delta.length);
       addVersion(key, FieldMerger.applyDelta(getRecord(version), delta, 0));
       deltaCount++;
+    } else {
+      updateCached(machine, key);
+    }
+  }
+
+  private void updateCached(SimulatedMachine machine, Key key) {
+    long handle = machine.store.find(key);
+    if (handle >= 0) {
+      byte[] previous = getRecord(getChanges(key).getLast().version());
+      byte[] delta = createRecord(random.nextInt(3), /* removalPercent= */ 5);
+      machine.store.applyDelta(key, handle, delta, 0, delta.length);
+      addVersion(key, FieldMerger.applyDelta(previous, delta, 0));
     }
   }
 

@@ -4,6 +4,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import io.lineal.store.disk.DiskReader;
+import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreFile;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.disk.ThreadedReader;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one store on a {@link SimulatedDirectory}, on one thread and a simulated clock. */
@@ -37,7 +39,6 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
 
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::index));
-  private final Random random;
   private @Nullable Throwable failure;
   private long eventCount;
   private long nanos;
@@ -47,10 +48,19 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
 
   SimulatedMachine(SimulatedDirectory directory, PagePool pool, long cacheBytes, Random random)
       throws IOException {
-    this.random = random;
-    Executor disk = task -> schedule(drawDiskNanos(), task);
+    this(directory, pool, cacheBytes, SEGMENT_BYTES, () -> drawDiskNanos(random));
+  }
+
+  SimulatedMachine(
+      StoreDirectory directory,
+      PagePool pool,
+      long cacheBytes,
+      int segmentBytes,
+      LongSupplier diskNanos)
+      throws IOException {
+    Executor disk = task -> schedule(diskNanos.getAsLong(), task);
     StoreTasks tasks = new StoreTasks(this, createReader(disk), cause -> failure = cause);
-    RecordLog log = RecordLog.open(directory, SLOTS, SEGMENT_BYTES, pool, tasks, disk);
+    RecordLog log = RecordLog.open(directory, SLOTS, segmentBytes, pool, tasks, disk);
     store =
         new CachedStore(
             SLOTS,
@@ -136,7 +146,7 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
   }
 
   /** A few operations are slow enough for a segment to be cleaned and reused meanwhile. */
-  private long drawDiskNanos() {
+  private static long drawDiskNanos(Random random) {
     return random.nextLong(random.nextInt(100) == 0 ? 300_000_000 : 500_000);
   }
 }

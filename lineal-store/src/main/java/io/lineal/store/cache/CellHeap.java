@@ -26,11 +26,12 @@ import java.util.Objects;
  *        12  u16  key length
  *        14  u8   references since {@link EvictionPolicy} last considered the cell, saturating
  *        15  u8   1 if the record is dirty
- *        16  the key, then the value
+ *        16  i64  a tag, whose meaning is up to the owner
+ *        24  the key, then the value
  * </pre>
  *
  * <p>A cell is named by its size class and its index in that class. It may span pages, but its
- * header never does, because cells are 64-byte aligned.
+ * header never does, because cells are 32-byte aligned.
  */
 final class CellHeap {
   private static final int INDEX_BITS = 28;
@@ -43,7 +44,8 @@ final class CellHeap {
   private static final int KEY_LENGTH = 12;
   private static final int FREQUENCY = 14;
   private static final int DIRTY = 15;
-  private static final int HEADER_BYTES = 16;
+  private static final int TAG = 16;
+  private static final int HEADER_BYTES = 24;
   private static final int MAX_FREQUENCY = 3;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -77,6 +79,7 @@ final class CellHeap {
     ALL.set(JAVA_CHAR_UNALIGNED, header + KEY_LENGTH, (char) key.length);
     ALL.set(JAVA_BYTE, header + FREQUENCY, (byte) 0);
     ALL.set(JAVA_BOOLEAN, header + DIRTY, false);
+    ALL.set(JAVA_LONG_UNALIGNED, header + TAG, 0);
     getBuffer(cell).write(getOffset(cell) + HEADER_BYTES, key, 0, key.length);
     return cell;
   }
@@ -120,6 +123,14 @@ final class CellHeap {
 
   void setId(long cell, int id) {
     ALL.set(JAVA_INT_UNALIGNED, getHeaderAddress(cell) + ID, id);
+  }
+
+  long getTag(long cell) {
+    return ALL.get(JAVA_LONG_UNALIGNED, getHeaderAddress(cell) + TAG);
+  }
+
+  void setTag(long cell, long tag) {
+    ALL.set(JAVA_LONG_UNALIGNED, getHeaderAddress(cell) + TAG, tag);
   }
 
   int getValueLength(long cell) {

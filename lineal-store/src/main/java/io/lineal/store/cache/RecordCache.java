@@ -1,10 +1,13 @@
 package io.lineal.store.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cached records of one store. Each is in a cell, whose name is valid until the next record is
@@ -18,7 +21,7 @@ public final class RecordCache {
   private final CellHeap heap;
   private final HashIndex index;
   private final EntryTable entries;
-  private final EvictionPolicy policy;
+  private final @Nullable EvictionPolicy policy;
   private final DirtySet dirtySet = new DirtySet();
   private final EntryTable.IdListener idListener = this::changeId;
   private final IntConsumer onIdChange;
@@ -26,16 +29,23 @@ public final class RecordCache {
   private long dirtyBytes;
 
   public RecordCache(PagePool pool) {
-    this(pool, _ -> {});
+    this(pool, _ -> {}, /* evicts= */ true);
   }
 
-  /** {@code onIdChange} receives the new ID of each record that a removal gives one. */
-  public RecordCache(PagePool pool, IntConsumer onIdChange) {
+  private RecordCache(PagePool pool, IntConsumer onIdChange, boolean evicts) {
     this.onIdChange = onIdChange;
     index = new HashIndex(pool);
     entries = new EntryTable(pool);
     heap = new CellHeap(pool, this::redirectCell);
-    policy = new EvictionPolicy(pool, heap, entries);
+    policy = evicts ? new EvictionPolicy(pool, heap, entries) : null;
+  }
+
+  /**
+   * Returns a cache without an order of eviction. {@code onIdChange} receives the new ID of each
+   * record that a removal gives one.
+   */
+  public static RecordCache createTable(PagePool pool, IntConsumer onIdChange) {
+    return new RecordCache(pool, onIdChange, /* evicts= */ false);
   }
 
   /** Returns the cell of {@code key}, or {@link #NONE}. It does not count as a reference. */
@@ -92,8 +102,20 @@ public final class RecordCache {
     setDirty(cell, true);
   }
 
-  /** Stores a dirty record. {@code cell} is the result of {@link #find} for {@code key}. */
-  public void put(Key key, long cell, byte[] source, int sourceOffset, int length) {
+  /** Returns a number that the owner keeps with the record. It is 0 at first. */
+  public long getTag(long cell) {
+    return heap.getTag(cell);
+  }
+
+  public void setTag(long cell, long tag) {
+    heap.setTag(cell, tag);
+  }
+
+  /**
+   * Stores a dirty record, and returns its cell. {@code cell} is the result of {@link #find} for
+   * {@code key}.
+   */
+  public long put(Key key, long cell, byte[] source, int sourceOffset, int length) {
     long target = cell;
     if (cell == NONE) {
       target = addEntry(key, length);
@@ -101,6 +123,7 @@ public final class RecordCache {
       target = reallocateCell(cell, key, length);
     }
     patch(target, 0, source, sourceOffset, length);
+    return target;
   }
 
   /** Caches the start of {@code record} as the stored value of a key that is not cached. */
@@ -110,26 +133,28 @@ public final class RecordCache {
 
   /** See {@link EvictionPolicy#findVictim}. */
   public long findVictim() {
-    return policy.findVictim();
+    return requireNonNull(policy).findVictim();
   }
 
   /** Keeps a victim that cannot be evicted now. */
   public void retain(long cell) {
-    policy.retainEntry(heap.getId(cell));
+    requireNonNull(policy).retainEntry(heap.getId(cell));
   }
 
   public void evict(long cell) {
-    policy.recordEviction(heap.getId(cell), heap.getHash(cell));
+    requireNonNull(policy).recordEviction(heap.getId(cell), heap.getHash(cell));
     remove(cell);
   }
 
   public void remove(long cell) {
     setDirty(cell, false);
-    policy.removeEntry(heap.getId(cell));
+    if (policy != null) {
+      policy.removeEntry(heap.getId(cell));
+    }
     index.remove(heap.getHash(cell), cell);
     entries.freeId(heap.getId(cell));
     heap.free(cell);
-    if (entries.compactIds(idListener)) {
+    if (entries.compactIds(idListener) && policy != null) {
       policy.shrinkTables();
     }
   }
@@ -171,7 +196,7 @@ public final class RecordCache {
     return heap.getUsedBytes()
         + index.getUsedBytes()
         + entries.getUsedBytes()
-        + policy.getUsedBytes();
+        + (policy == null ? 0 : policy.getUsedBytes());
   }
 
   /** Returns true if the cache uses more than {@code fraction} of either of its limits. */
@@ -185,7 +210,9 @@ public final class RecordCache {
     heap.release();
     index.release();
     entries.release();
-    policy.release();
+    if (policy != null) {
+      policy.release();
+    }
   }
 
   private void setDirty(long cell, boolean dirty) {
@@ -209,7 +236,9 @@ public final class RecordCache {
     long cell = heap.allocate(hash, id, key.getBytes(), valueLength);
     entries.setCell(id, cell);
     index.add(hash, cell);
-    policy.addEntry(id, hash);
+    if (policy != null) {
+      policy.addEntry(id, hash);
+    }
     return cell;
   }
 
@@ -222,6 +251,7 @@ public final class RecordCache {
       dirtyBytes += CellHeap.getCellBytes(newCell) - CellHeap.getCellBytes(oldCell);
     }
     heap.setFrequency(newCell, heap.getFrequency(oldCell));
+    heap.setTag(newCell, heap.getTag(oldCell));
     redirectCell(oldCell, newCell);
     heap.free(oldCell);
     return newCell;
@@ -230,7 +260,9 @@ public final class RecordCache {
   private void changeId(int oldId, int newId) {
     long cell = entries.getCell(newId);
     heap.setId(cell, newId);
-    policy.replaceId(oldId, newId);
+    if (policy != null) {
+      policy.replaceId(oldId, newId);
+    }
     if (isDirty(cell)) {
       dirtySet.replace(oldId, newId);
     }

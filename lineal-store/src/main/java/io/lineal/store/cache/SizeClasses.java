@@ -1,10 +1,10 @@
 package io.lineal.store.cache;
 
-/** The cell sizes: multiples of 64 bytes up to 1 KiB, then eight sizes per doubling up to 2 MiB. */
+/** The cell sizes: multiples of 32 bytes up to 512, then eight sizes per doubling up to 2 MiB. */
 final class SizeClasses {
-  static final int COUNT = 104;
+  static final int COUNT = 112;
 
-  private static final int UNIT_SHIFT = 6;
+  private static final int UNIT_SHIFT = 5;
   private static final int STEP_SHIFT = 3;
   private static final int STEPS_PER_DOUBLING = 1 << STEP_SHIFT;
 

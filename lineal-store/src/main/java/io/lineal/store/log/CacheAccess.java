@@ -13,14 +13,17 @@ public interface CacheAccess {
   /** Returns true while adding records evicts none, and some are not cached. */
   boolean needsWarming();
 
-  /** Returns the size of the deltas, as a fraction of the memory that they may use. */
-  double getDeltaMemoryUsage();
+  /** Returns the memory that deltas may use. */
+  long getMaxDeltaBytes();
 
   /** Caches the start of {@code record} as the stored value of a key that is not cached. */
   void addRecord(Key key, byte[] record, int length);
 
   /** Appends the key's cached record to the log, or returns false if the cache has none. */
   boolean tryWriteBack(Key key);
+
+  /** Appends the delta of a cached record to the log, or the whole record if that is better. */
+  void writeChanges(Key key);
 
   void reportDamage(Key key);
 }

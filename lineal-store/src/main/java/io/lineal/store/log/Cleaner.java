@@ -1,6 +1,7 @@
 package io.lineal.store.log;
 
 import io.lineal.protocol.Key;
+import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreTasks;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     this.log = log;
     this.tasks = tasks;
     this.cache = cache;
-    this.policy = new CleaningPolicy(tasks, log.getSegmentBytes(), maxSegmentAge);
+    this.policy = new CleaningPolicy(log, tasks, maxSegmentAge);
     this.walk = new SegmentWalk(log, tasks, cache, this);
     stepNanos = tasks.getNanos();
   }
@@ -51,6 +52,11 @@ public final class Cleaner implements SegmentWalk.Visitor {
   /** Returns true while other appends should wait, or the files would outgrow their limit. */
   public boolean isBehind() {
     return policy.isBehind();
+  }
+
+  /** Returns the part of its time in the log that a key's stored record probably has left. */
+  public double estimateRemainingLifetime(Key key) {
+    return policy.estimateRemainingLifetime(log.findSegment(key));
   }
 
   @Override
@@ -75,12 +81,24 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset) {
-    log.relocateRecord(key, entry, bytes, offset);
+    if (cache.needsWarming() && !cache.isCached(key) && !log.hasDamagedDelta(key)) {
+      // The warmer may have passed the segment to which the record moves.
+      log.decodeRecord(
+          key, bytes, offset, (record, length, _) -> cache.addRecord(key, record, length));
+    }
+    if (!cache.tryWriteBack(key)) { // The record may also have been cached during the read.
+      log.relocateRecord(key, entry, bytes, offset);
+    }
   }
 
   @Override
   public void visitDelta(Key key, IndexEntry entry) {
-    log.relocateDelta(key, entry);
+    long cell = log.findCurrentDelta(key, entry);
+    if (cell != RecordCache.NONE && log.getDeltas().hasBody(cell)) {
+      log.appendDelta(cell);
+    } else if (cell != RecordCache.NONE) {
+      cache.writeChanges(key);
+    }
   }
 
   /** A removal is needed until the key is written again, or no segment can have its record. */
@@ -152,7 +170,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   private void updateUrgency(List<Segment> candidates) {
     urgencyNanos = tasks.getNanos();
-    policy.updateUrgency(
-        candidates, log.getLiveBytes(), log.getTotalOutdatedBytes(), cache.getDeltaMemoryUsage());
+    policy.addMergeBudget(cache.getMaxDeltaBytes());
+    policy.updateUrgency(candidates, log.getLiveBytes());
   }
 }

@@ -13,8 +13,10 @@ final class CleaningPolicy {
 
   private static final double MAX_SPACE_FACTOR = 1.55;
 
-  /** Bounds the deltas that a restart must read, however much memory they may use. */
-  private static final double MAX_OUTDATED_FRACTION = 0.35;
+  /**
+   * Of the live entries. It bounds what a restart must read, however much memory deltas may use.
+   */
+  private static final double MAX_DELTA_FRACTION = 0.5;
 
   /**
    * How often all records are rewritten while as many deltas arrive as fit, if the deltas are at
@@ -36,9 +38,11 @@ final class CleaningPolicy {
   private static final int EMPTIEST_VICTIMS_PER_OLD_ONE = 3;
 
   private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final double LAST_VICTIM_WEIGHT = 0.25;
   private static final int MAX_SMALL_SEGMENT_COUNT = 32;
   private static final int SMALL_SEGMENT_DIVISOR = 16;
 
+  private final RecordLog log;
   private final StoreTasks tasks;
   private final int segmentBytes;
 
@@ -48,16 +52,21 @@ final class CleaningPolicy {
   private long oldSegmentNanos;
   private long emptiestVictimCount;
   private long budgetedOutdatedBytes;
+  private long budgetedGrowthBytes;
   private long mergeBudgetBytes;
   private long deadBytes;
   private long dueBytes;
   private double urgency;
+  private double victimLiveFraction;
   private boolean behind;
 
-  CleaningPolicy(StoreTasks tasks, int segmentBytes, Duration maxSegmentAge) {
+  CleaningPolicy(RecordLog log, StoreTasks tasks, Duration maxSegmentAge) {
     this.maxSegmentAge = maxSegmentAge;
     this.tasks = tasks;
-    this.segmentBytes = segmentBytes;
+    this.log = log;
+    this.segmentBytes = log.getSegmentBytes();
+    budgetedGrowthBytes = log.getTotalDeltaGrowthBytes();
+    budgetedOutdatedBytes = log.getTotalOutdatedBytes();
     oldSegmentNanos = tasks.getNanos();
   }
 
@@ -71,34 +80,37 @@ final class CleaningPolicy {
     return urgency;
   }
 
+  /** Returns 1 for a segment that is all live, and 0 for one that is as empty as recent victims. */
+  double estimateRemainingLifetime(Segment segment) {
+    return 1 - (1 - getLiveFraction(segment)) / Math.max(1 - victimLiveFraction, 0.01);
+  }
+
   /**
    * Allows cleaning for the deltas since the last call, in proportion to how near all deltas are to
    * their limits. After a bulk load, waiting for a segment that is worth cleaning is too late.
    */
-  private void addMergeBudget(
-      long totalOutdatedBytes, double outdatedFraction, double deltaMemoryUsage) {
-    if (outdatedFraction == 0) {
-      return;
-    }
-    double usage =
-        Math.min(1, Math.max(outdatedFraction / MAX_OUTDATED_FRACTION, deltaMemoryUsage));
-    double capacityFraction = outdatedFraction / usage;
-    double rewritesPerDelta =
-        usage * Math.min(PASSES_PER_DELTA_CAPACITY / capacityFraction, MAX_REWRITES_PER_DELTA);
-    mergeBudgetBytes += (long) (rewritesPerDelta * (totalOutdatedBytes - budgetedOutdatedBytes));
-    budgetedOutdatedBytes = totalOutdatedBytes;
+  void addMergeBudget(long maxDeltaBytes) {
+    double liveBytes = (double) log.getLiveBytes();
+    double capacityBytes = Math.min((double) maxDeltaBytes, MAX_DELTA_FRACTION * liveBytes) + 1;
+    double usage = Math.min(1, log.getDeltas().getCells().getUsedBytes() / capacityBytes);
+    double passCount =
+        PASSES_PER_DELTA_CAPACITY
+            * (log.getTotalDeltaGrowthBytes() - budgetedGrowthBytes)
+            / capacityBytes;
+    double maxBytes =
+        MAX_REWRITES_PER_DELTA * (log.getTotalOutdatedBytes() - budgetedOutdatedBytes);
+    mergeBudgetBytes =
+        Math.max(0, mergeBudgetBytes + (long) (usage * Math.min(passCount * liveBytes, maxBytes)));
+    budgetedGrowthBytes = log.getTotalDeltaGrowthBytes();
+    budgetedOutdatedBytes = log.getTotalOutdatedBytes();
   }
 
   /** Measures the cleaning that {@code candidates} need, in a store with {@code liveBytes}. */
-  void updateUrgency(
-      List<Segment> candidates, long liveBytes, long totalOutdatedBytes, double deltaMemoryUsage) {
-    long outdatedBytes = 0;
+  void updateUrgency(List<Segment> candidates, long liveBytes) {
     deadBytes = 0;
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
-      outdatedBytes += segment.outdatedBytes;
     }
-    addMergeBudget(totalOutdatedBytes, outdatedBytes / (liveBytes + 1.0), deltaMemoryUsage);
     dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
     urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes);
@@ -109,7 +121,7 @@ final class CleaningPolicy {
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     Segment emptiest =
         candidates.stream()
-            .min(Comparator.comparingDouble(CleaningPolicy::getLiveFraction))
+            .min(Comparator.comparingDouble(CleaningPolicy::getUnchangedFraction))
             .orElse(null);
     if (emptiest == null || dueBytes <= segmentBytes) {
       markSmallSegments(candidates);
@@ -123,6 +135,7 @@ final class CleaningPolicy {
       return old;
     }
     emptiestVictimCount++;
+    victimLiveFraction += LAST_VICTIM_WEIGHT * (getLiveFraction(emptiest) - victimLiveFraction);
     mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
     return emptiest;
   }
@@ -159,8 +172,12 @@ final class CleaningPolicy {
     return due;
   }
 
-  /** A record with a delta must be written again anyway, so it costs no more than a dead one. */
   private static double getLiveFraction(Segment segment) {
+    return (double) segment.getLiveBytes() / segment.dataLength;
+  }
+
+  /** A record with a delta must be written again anyway, so it costs no more than a dead one. */
+  private static double getUnchangedFraction(Segment segment) {
     return (double) (segment.getLiveBytes() - segment.outdatedBytes) / segment.dataLength;
   }
 }

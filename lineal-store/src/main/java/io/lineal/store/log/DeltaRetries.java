@@ -58,8 +58,7 @@ final class DeltaRetries {
         (bytes, length) -> {
           // A damaged delta is never relocated, so its location is still the one that was read.
           if (isDamaged(key) && codec.isIntact(bytes, 0, length, segment, offset)) {
-            contents.restoreDelta(
-                key, location, codec.decodeRecord(bytes, 0), EntryCodec.getRecordLength(bytes, 0));
+            contents.restoreDelta(key, bytes, 0);
           }
           onRead.run();
         });

@@ -46,16 +46,29 @@ final class EntryCodec {
 
   /** Encodes an entry without its checksum, and returns its length. */
   static int encodeRecord(Key key, byte[] record, int recordLength, byte[] target, int offset) {
-    int body = offset + HEADER_BYTES + key.getBytes().length;
-    int bodyLength =
-        recordLength < MIN_COMPRESSED_RECORD_BYTES
-            ? recordLength
-            : COMPRESSOR.compress(record, 0, recordLength, target, body);
-    if (bodyLength >= recordLength) {
-      bodyLength = recordLength;
-      System.arraycopy(record, 0, target, body, recordLength);
-    }
+    int bodyLength = compress(record, 0, recordLength, target, getBodyOffset(key, offset));
     return encodeHeader(key, recordLength, bodyLength, target, offset);
+  }
+
+  /** Writes the body of a record or delta, and returns its length. */
+  static int compress(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+    int bodyLength =
+        length < MIN_COMPRESSED_RECORD_BYTES
+            ? length
+            : COMPRESSOR.compress(source, offset, length, target, targetOffset);
+    if (bodyLength >= length) {
+      System.arraycopy(source, offset, target, targetOffset, length);
+    }
+    return Math.min(bodyLength, length);
+  }
+
+  /** Reverses {@link #compress}, to the first {@code length} of {@code target}. */
+  static void decompress(byte[] source, int offset, int bodyLength, byte[] target, int length) {
+    if (bodyLength == length) {
+      System.arraycopy(source, offset, target, 0, length);
+    } else {
+      DECOMPRESSOR.decompress(source, offset, bodyLength, target, 0);
+    }
   }
 
   /** Makes an encoded record a delta. */
@@ -73,8 +86,8 @@ final class EntryCodec {
     return encodeHeader(key, 0, Long.BYTES, target, offset);
   }
 
-  private static int encodeHeader(
-      Key key, int recordLength, int bodyLength, byte[] target, int offset) {
+  /** Like {@link #encodeRecord}, for a body that is at {@link #getBodyOffset(Key, int)}. */
+  static int encodeHeader(Key key, int recordLength, int bodyLength, byte[] target, int offset) {
     byte[] keyBytes = key.getBytes();
     int length = HEADER_BYTES + keyBytes.length + bodyLength;
     Bytes.putInt(target, offset + LENGTH, length);
@@ -119,15 +132,11 @@ final class EntryCodec {
   byte[] decodeRecord(byte[] bytes, int offset) {
     int recordLength = getRecordLength(bytes, offset);
     int body = getBodyOffset(bytes, offset);
-    int bodyLength = offset + getLength(bytes, offset) - body;
+    int bodyLength = getBodyLength(bytes, offset);
     if (record.length < recordLength) {
       record = new byte[Math.min(2 * recordLength, RecordFormat.MAX_BYTES)];
     }
-    if (bodyLength == recordLength) {
-      System.arraycopy(bytes, body, record, 0, recordLength);
-    } else {
-      DECOMPRESSOR.decompress(bytes, body, bodyLength, record, 0);
-    }
+    decompress(bytes, body, bodyLength, record, recordLength);
     return record;
   }
 
@@ -160,7 +169,15 @@ final class EntryCodec {
     return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH) & ~DELTA_FLAG;
   }
 
-  private static int getBodyOffset(byte[] bytes, int offset) {
+  static int getBodyOffset(Key key, int offset) {
+    return offset + HEADER_BYTES + key.getBytes().length;
+  }
+
+  static int getBodyLength(byte[] bytes, int offset) {
+    return offset + getLength(bytes, offset) - getBodyOffset(bytes, offset);
+  }
+
+  static int getBodyOffset(byte[] bytes, int offset) {
     return offset + HEADER_BYTES + getKeyLength(bytes, offset);
   }
 }

@@ -34,7 +34,8 @@ public final class ExpiryTable {
   private int nextBlock;
 
   ExpiryTable(PagePool pool) {
-    cells = new RecordCache(pool, id -> earliestMillis[id / IDS_PER_BLOCK] = Long.MIN_VALUE);
+    cells =
+        RecordCache.createTable(pool, id -> earliestMillis[id / IDS_PER_BLOCK] = Long.MIN_VALUE);
   }
 
   /** Sets the expiry time of {@code key}, which may be {@code NO_EXPIRY}. */

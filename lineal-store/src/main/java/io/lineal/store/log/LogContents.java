@@ -18,6 +18,8 @@ final class LogContents {
   /** The sum of the stored lengths of records, each time that one got its first delta. */
   long totalOutdatedBytes;
 
+  private final EntryCodec codec = new EntryCodec();
+
   LogContents(PagePool pool) {
     index = new KeyIndex(pool);
     deltas = new DeltaTable(pool);
@@ -39,18 +41,23 @@ final class LogContents {
     long cell = deltas.find(key);
     if (cell != RecordCache.NONE) {
       segments.getSegment(previous.fileNumber()).outdatedBytes -= previous.length();
-      moveDelta(deltas.getLocation(cell), DeltaTable.NO_LOCATION);
+      moveDelta(cell, DeltaTable.NO_LOCATION);
       deltas.getCells().remove(cell);
     }
   }
 
   /** Adds the delta at {@code offset} of {@code source} to a key that has a stored record. */
-  void addDelta(Key key, byte[] source, int offset, int length) {
+  void addDelta(Key key, byte[] source, int offset, int length, boolean compresses) {
     long cell = deltas.find(key);
+    advanceRecord(key, cell, source, offset);
+    deltas.addDelta(key, cell, source, offset, length, compresses);
+  }
+
+  /** Makes the index describe the record that the delta at {@code offset} produces. */
+  void advanceRecord(Key key, long cell, byte[] delta, int offset) {
     IndexEntry record = requireNonNull(index.find(key));
-    long fieldMask = fieldNames.updateMask(record.fieldMask(), source, offset);
-    advanceRecord(key, record.withHeader(source, offset, fieldMask), cell);
-    deltas.addDelta(key, cell, source, offset, length);
+    long fieldMask = fieldNames.updateMask(record.fieldMask(), delta, offset);
+    putOutdatedRecord(key, record.withHeader(delta, offset, fieldMask), cell);
   }
 
   /** Notes the entry of a delta, which counts as damaged until its body is restored. */
@@ -63,19 +70,25 @@ final class LogContents {
         RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
     long cell = deltas.find(key);
     long location = DeltaTable.encodeLocation(entry);
-    advanceRecord(key, record.withHeader(placeholder, 0, record.fieldMask()), cell);
-    moveDelta(
-        cell == RecordCache.NONE ? DeltaTable.NO_LOCATION : deltas.getLocation(cell), location);
-    deltas.restoreDelta(key, location, placeholder, placeholder.length);
+    putOutdatedRecord(key, record.withHeader(placeholder, 0, record.fieldMask()), cell);
+    moveDelta(cell, location);
+    deltas.putWritten(key, cell, location, placeholder.length, placeholder, 0, placeholder.length);
   }
 
-  /** Replaces the placeholder of a recovered delta by the start of {@code delta}. */
-  void restoreDelta(Key key, long location, byte[] delta, int length) {
+  /** Replaces the placeholder of a recovered delta by the intact entry at {@code offset}. */
+  void restoreDelta(Key key, byte[] bytes, int offset) {
+    int length = EntryCodec.getRecordLength(bytes, offset);
     if (length > RecordFormat.HEADER_BYTES) {
-      IndexEntry record = requireNonNull(index.find(key));
-      long fieldMask = fieldNames.updateMask(record.fieldMask(), delta, 0);
-      index.put(key, record.withHeader(delta, 0, fieldMask));
-      deltas.restoreDelta(key, location, delta, length);
+      long cell = deltas.find(key);
+      advanceRecord(key, cell, codec.decodeRecord(bytes, offset), 0);
+      deltas.putWritten(
+          key,
+          cell,
+          deltas.getLocation(cell),
+          length,
+          bytes,
+          EntryCodec.getBodyOffset(bytes, offset),
+          EntryCodec.getBodyLength(bytes, offset));
     }
   }
 
@@ -89,11 +102,6 @@ final class LogContents {
     return RecordFormat.isDamaged(record, 0) ? FieldNames.UNKNOWN : FieldNames.NO_FIELDS;
   }
 
-  void markDeltaWritten(long cell, IndexEntry entry) {
-    moveDelta(deltas.getLocation(cell), DeltaTable.encodeLocation(entry));
-    deltas.markWritten(cell, DeltaTable.encodeLocation(entry));
-  }
-
   void release() {
     index.release();
     expiries.release();
@@ -101,7 +109,7 @@ final class LogContents {
   }
 
   /** The index names a record's latest mutation, although its location has an earlier one. */
-  private void advanceRecord(Key key, IndexEntry record, long cell) {
+  private void putOutdatedRecord(Key key, IndexEntry record, long cell) {
     if (cell == RecordCache.NONE) {
       segments.getSegment(record.fileNumber()).outdatedBytes += record.length();
       totalOutdatedBytes += record.length();
@@ -109,7 +117,9 @@ final class LogContents {
     index.put(key, record);
   }
 
-  private void moveDelta(long oldLocation, long newLocation) {
+  /** Counts the entry at {@code newLocation} as live, instead of that of {@code cell}. */
+  void moveDelta(long cell, long newLocation) {
+    long oldLocation = deltas.getLocation(cell);
     if (oldLocation != DeltaTable.NO_LOCATION) {
       segments.countLiveBytes(
           DeltaTable.getFileNumber(oldLocation), -DeltaTable.getEntryLength(oldLocation));

@@ -95,11 +95,7 @@ final class LogRecovery {
     for (int index = first; index < end; index++) {
       int offset = DeltaTable.getOffset(locations[index]) - start;
       if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
-        contents.restoreDelta(
-            EntryCodec.getKey(bytes, offset),
-            locations[index],
-            codec.decodeRecord(bytes, offset),
-            EntryCodec.getRecordLength(bytes, offset));
+        contents.restoreDelta(EntryCodec.getKey(bytes, offset), bytes, offset);
       } else if (length < bytes.length && end - first > 1) {
         restoreRun(contents, locations, index, index + 1); // The bad sector may be another's.
       }

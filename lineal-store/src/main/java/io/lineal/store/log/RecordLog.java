@@ -54,7 +54,7 @@ public final class RecordLog {
   public interface RecordCallback {
     /**
      * Handles the first {@code length} of {@code record}, which are valid only during the call.
-     * {@code length} is 0 if the key has no stored record.
+     * {@code length} is 0 if the key has no stored record, and may be if its record is cached.
      *
      * @param intact false if {@code record} stands in for one that is damaged on the disk
      */
@@ -205,6 +205,7 @@ public final class RecordLog {
     long cell = contents.deltas.find(key);
     int earlierLength = cell == RecordCache.NONE ? 0 : contents.deltas.getLength(cell);
     return earlierLength != RecordFormat.HEADER_BYTES // The placeholder of a damaged delta.
+        && (cell == RecordCache.NONE || contents.deltas.hasBody(cell))
         && earlierLength + length < Math.min(limitBytes, DeltaTable.MAX_DELTA_BYTES);
   }
 
@@ -223,35 +224,76 @@ public final class RecordLog {
     return outline;
   }
 
-  /** Changes a stored record without reading it. It needs {@link #hasDeltaCapacity}. */
-  public void addDelta(Key key, byte[] source, int offset, int length) {
-    contents.addDelta(key, source, offset, length);
+  /**
+   * Changes a stored record without reading it. It needs {@link #hasDeltaCapacity}.
+   *
+   * @param compresses true to spend CPU time on saving memory
+   */
+  public void addDelta(Key key, byte[] source, int offset, int length, boolean compresses) {
+    contents.addDelta(key, source, offset, length, compresses);
   }
 
   /** Returns the deltas. Only the dirty ones need {@link #appendDelta} before a commit. */
-  public RecordCache getDeltaCells() {
-    return contents.deltas.getCells();
+  public DeltaTable getDeltas() {
+    return contents.deltas;
   }
 
   /** Returns the delta's length. */
   public int appendDelta(long cell) {
-    Key key = getDeltaCells().getKey(cell);
-    int length = contents.deltas.getLength(cell);
-    byte[] delta = contents.deltas.readDelta(cell);
+    DeltaTable deltas = contents.deltas;
+    Key key = deltas.getCells().getKey(cell);
+    int length = deltas.getLength(cell);
+    byte[] delta = deltas.readDelta(cell);
     SegmentWriter.Buffer buffer =
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
-    int entryLength =
-        EntryCodec.encodeRecord(key, delta, length, buffer.bytes(), buffer.getEndIndex());
-    EntryCodec.markDelta(buffer.bytes(), buffer.getEndIndex());
-    contents.markDeltaWritten(
-        cell,
-        writer.addEntry(
-            buffer,
-            key,
-            IndexEntry.describeRecord(delta, length, FieldNames.UNKNOWN),
-            entryLength,
-            RecordFormat.NO_EXPIRY));
+    int offset = buffer.getEndIndex();
+    int bodyOffset = EntryCodec.getBodyOffset(key, offset);
+    int bodyLength =
+        deltas.isCompressed(cell)
+            ? deltas.copyBody(cell, buffer.bytes(), bodyOffset)
+            : EntryCodec.compress(delta, 0, length, buffer.bytes(), bodyOffset);
+    EntryCodec.encodeHeader(key, length, bodyLength, buffer.bytes(), offset);
+    deltas.markWritten(cell, addDeltaEntry(buffer, key, cell, delta));
     return length;
+  }
+
+  /**
+   * Makes the start of {@code delta} the key's delta. It has every field in which a cached record
+   * differs from the stored one.
+   *
+   * @param keepsBody false if the record stays cached until {@link DeltaTable#restoreBody}
+   */
+  public void appendCachedDelta(Key key, byte[] delta, int length, boolean keepsBody) {
+    long cell = contents.deltas.find(key);
+    contents.advanceRecord(key, cell, delta, 0);
+    SegmentWriter.Buffer buffer =
+        reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
+    int offset = buffer.getEndIndex();
+    EntryCodec.encodeRecord(key, delta, length, buffer.bytes(), offset);
+    contents.deltas.putWritten(
+        key,
+        cell,
+        addDeltaEntry(buffer, key, cell, delta),
+        length,
+        buffer.bytes(),
+        EntryCodec.getBodyOffset(key, offset),
+        keepsBody ? EntryCodec.getBodyLength(buffer.bytes(), offset) : 0);
+  }
+
+  /** Adds the entry at the end of {@code buffer} in place of that of {@code cell}. */
+  private long addDeltaEntry(SegmentWriter.Buffer buffer, Key key, long cell, byte[] header) {
+    byte[] bytes = buffer.bytes();
+    int offset = buffer.getEndIndex();
+    EntryCodec.markDelta(bytes, offset);
+    IndexEntry description =
+        IndexEntry.describeRecord(
+            header, EntryCodec.getRecordLength(bytes, offset), FieldNames.UNKNOWN);
+    int length = EntryCodec.getLength(bytes, offset);
+    long location =
+        DeltaTable.encodeLocation(
+            writer.addEntry(buffer, key, description, length, RecordFormat.NO_EXPIRY));
+    contents.moveDelta(cell, location);
+    return location;
   }
 
   public void removeKey(Key key) {
@@ -359,8 +401,10 @@ public final class RecordLog {
     long cell = contents.deltas.find(key);
     if (cell == RecordCache.NONE) {
       callback.handleRecord(stored, EntryCodec.getRecordLength(bytes, offset), true);
-    } else {
+    } else if (contents.deltas.hasBody(cell)) {
       contents.deltas.applyDelta(cell, stored, callback);
+    } else {
+      callback.handleRecord(Bytes.EMPTY, 0, true);
     }
   }
 
@@ -370,14 +414,13 @@ public final class RecordLog {
     return cell != RecordCache.NONE && contents.deltas.isPlaceholder(cell);
   }
 
-  /** Appends the key's delta again if {@code entry} is its current one, and was readable. */
-  void relocateDelta(Key key, IndexEntry entry) {
+  /** Returns the cell of the key's delta if {@code entry} is its current one, and was readable. */
+  long findCurrentDelta(Key key, IndexEntry entry) {
     long cell = contents.deltas.find(key);
-    if (cell != RecordCache.NONE
-        && !contents.deltas.isPlaceholder(cell)
-        && contents.deltas.getLocation(cell) == DeltaTable.encodeLocation(entry)) {
-      appendDelta(cell);
-    }
+    return contents.deltas.getLocation(cell) == DeltaTable.encodeLocation(entry)
+            && !contents.deltas.isPlaceholder(cell)
+        ? cell
+        : RecordCache.NONE;
   }
 
   /**
@@ -388,8 +431,12 @@ public final class RecordLog {
     if (hasDamagedDelta(key)) {
       return;
     }
-    if (contents.deltas.find(key) != RecordCache.NONE) {
-      decodeRecord(key, source, offset, (record, length, _) -> appendRecord(key, record, length));
+    long cell = contents.deltas.find(key);
+    if (cell != RecordCache.NONE) {
+      contents.deltas.applyDelta(
+          cell,
+          codec.decodeRecord(source, offset),
+          (record, length, _) -> appendRecord(key, record, length));
       return;
     }
     SegmentWriter.Buffer buffer = reserveRoom(entry.length());
@@ -422,12 +469,21 @@ public final class RecordLog {
         && current.offset() == entry.offset();
   }
 
+  /** Returns the segment of a key's stored record. */
+  Segment findSegment(Key key) {
+    return segments.getSegment(requireNonNull(index.find(key)).fileNumber());
+  }
+
   List<Segment> getSealedSegments() {
     return segments.getSealedSegments();
   }
 
   long getTotalOutdatedBytes() {
     return contents.totalOutdatedBytes;
+  }
+
+  long getTotalDeltaGrowthBytes() {
+    return contents.deltas.getTotalGrowthBytes();
   }
 
   int getSegmentBytes() {

@@ -113,7 +113,7 @@ final class SegmentWalk {
           if (length < requestedLength && items.size() > 1) {
             readItemsSingly(segment, items.iterator(), onVisited);
           } else {
-            log.getDeltaCells().prefetch(items.stream().map(Summary.Item::key).toList());
+            log.getDeltas().getCells().prefetch(items.stream().map(Summary.Item::key).toList());
             items.forEach(item -> visitItem(segment, item, bytes, start, length));
             onVisited.run();
           }

@@ -10,8 +10,8 @@ final class SizeClassesTest {
     int previousBytes = 0;
     for (int sizeClass = 0; sizeClass < SizeClasses.COUNT; sizeClass++) {
       int cellBytes = SizeClasses.getCellBytes(sizeClass);
-      assertThat(cellBytes % 64).isZero();
-      assertThat(cellBytes - previousBytes).isBetween(64, Math.max(64, previousBytes / 8));
+      assertThat(cellBytes % 32).isZero();
+      assertThat(cellBytes - previousBytes).isBetween(32, Math.max(32, previousBytes / 8));
       assertThat(SizeClasses.getSizeClass(previousBytes + 1)).isEqualTo(sizeClass);
       assertThat(SizeClasses.getSizeClass(cellBytes)).isEqualTo(sizeClass);
       previousBytes = cellBytes;

@@ -1,0 +1,169 @@
+package io.lineal.store;
+
+import static io.lineal.store.TestRecords.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.store.memory.PagePool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a checkpoint or an eviction writes of a cached record, and that none of it is lost. */
+final class WriteBackTest {
+  private static final int RECORD_COUNT = 1000;
+  private static final int FIELD_COUNT = 20;
+  private static final int VALUE_BYTES = 100;
+  private static final int RECORD_BYTES = FIELD_COUNT * VALUE_BYTES;
+  private static final long CACHE_BYTES = 64 << 20;
+
+  private final PagePool pool = new PagePool();
+  private final Random random = new Random(1);
+  private final CountingDirectory directory = new CountingDirectory();
+  private final Map<Key, byte[]> expected = new HashMap<>();
+  private SimulatedMachine machine = openMachine();
+  private long lastVersion;
+
+  WriteBackTest() throws IOException {}
+
+  @AfterEach
+  void closeStore() {
+    machine.close();
+    pool.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FIELD_COUNT, 62, 63, 200})
+  void checkpointWritesOnlyOverwrittenResizedAndAddedFields(int fieldCount) throws IOException {
+    putRecords(fieldCount);
+
+    long writtenBytes =
+        measureCheckpoint(
+            () ->
+                createFields(1)
+                    .set(createName(2 * fieldCount - 2), createValue(random.nextInt(50)))
+                    .set(createName(2 * random.nextInt(fieldCount) + 1), createValue(10)));
+
+    assertThat(writtenBytes).isLessThan(fieldCount * VALUE_BYTES / 4);
+    restartAndVerify();
+  }
+
+  @Test
+  void recordIsWrittenWholeOnceHalfOfItHasChanged() throws IOException {
+    putRecords(FIELD_COUNT);
+
+    assertThat(measureCheckpoint(() -> createFields(6))).isLessThan(RECORD_BYTES / 2);
+    assertThat(measureCheckpoint(() -> createFields(12))).isGreaterThan(RECORD_BYTES);
+    assertThat(measureCheckpoint(() -> createFields(1))).isLessThan(RECORD_BYTES / 5);
+    restartAndVerify();
+  }
+
+  @Test
+  void removedFieldStaysRemoved() throws IOException {
+    putRecords(FIELD_COUNT);
+
+    measureCheckpoint(() -> new FieldsBuilder().remove(createName(4)));
+    measureCheckpoint(() -> createFields(1));
+
+    restartAndVerify();
+  }
+
+  @Test
+  void deltaAfterARestartKeepsTheEarlierChangesButNotTheirMemory() throws IOException {
+    putRecords(FIELD_COUNT);
+    measureCheckpoint(() -> createFields(5));
+    long deltaBytes = machine.store.getStatistics().deltaBytes();
+    assertThat(deltaBytes).isLessThan(RECORD_COUNT * 150);
+
+    restartMachine();
+    machine.runUntil(machine.store::isFullyCached);
+    assertThat(machine.store.getStatistics().deltaBytes()).isEqualTo(deltaBytes);
+    measureCheckpoint(() -> createFields(1));
+
+    restartAndVerify();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100 << 10, 1 << 20})
+  void evictedRecordKeepsItsDelta(int memoryBytes) {
+    putRecords(FIELD_COUNT);
+    measureCheckpoint(() -> createFields(2));
+
+    machine.store.setMemoryBytes(memoryBytes);
+    machine.runFor(Duration.ofSeconds(5));
+
+    assertThat(machine.store.find(createKey(100))).isEqualTo(RecordStore.NOT_CACHED);
+    assertThat(machine.store.getStatistics().cacheBytes()).isLessThan(memoryBytes + (100 << 10));
+    verifyRecords();
+  }
+
+  private void putRecords(int fieldCount) {
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      byte[] record = TestRecords.createRecord(++lastVersion, createFields(fieldCount));
+      machine.blocking.put(createKey(index), record);
+      expected.put(createKey(index), record);
+    }
+    machine.blocking.flush();
+  }
+
+  /** Changes every record, and returns the bytes that a checkpoint then writes for each. */
+  private long measureCheckpoint(Supplier<FieldsBuilder> changes) {
+    long writtenBytes = directory.writtenBytes;
+    expected.replaceAll(
+        (key, record) -> {
+          byte[] delta = TestRecords.createRecord(++lastVersion, changes.get());
+          machine.blocking.applyDelta(key, delta);
+          return FieldMerger.applyDelta(record, delta, 0);
+        });
+    machine.blocking.flush();
+    return (directory.writtenBytes - writtenBytes) / RECORD_COUNT;
+  }
+
+  private void restartAndVerify() throws IOException {
+    verifyRecords();
+    restartMachine();
+    verifyRecords();
+  }
+
+  private void verifyRecords() {
+    expected.forEach((key, record) -> assertThat(machine.blocking.get(key)).isEqualTo(record));
+  }
+
+  private void restartMachine() throws IOException {
+    machine.close();
+    machine = openMachine();
+  }
+
+  private SimulatedMachine openMachine() throws IOException {
+    return new SimulatedMachine(directory, pool, CACHE_BYTES, 4 << 20, () -> 100_000);
+  }
+
+  /** Returns new values for the first {@code count} fields, whose names are even numbers. */
+  private FieldsBuilder createFields(int count) {
+    FieldsBuilder fields = new FieldsBuilder();
+    for (int index = 0; index < count; index++) {
+      fields.set(createName(2 * index), createValue(VALUE_BYTES));
+    }
+    return fields;
+  }
+
+  private static byte[] createName(int number) {
+    return new byte[] {(byte) (number >> Byte.SIZE), (byte) number};
+  }
+
+  private byte[] createValue(int length) {
+    byte[] value = new byte[length];
+    random.nextBytes(value);
+    return value;
+  }
+}
