@@ -19,7 +19,7 @@ import io.lineal.core.partition.TombstoneRemover;
 import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.request.ScanQueue;
-import io.lineal.core.request.StaleReader;
+import io.lineal.core.request.StandbyReader;
 import io.lineal.core.role.Eligibility;
 import io.lineal.core.role.Leader;
 import io.lineal.core.role.Role;
@@ -33,6 +33,7 @@ import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -58,7 +59,8 @@ public final class PartitionReplica implements Replica {
   private final IncarnationGuard incarnationGuard;
   private final CopyReceiver copyReceiver;
   private final CopyAuditor copyAuditor;
-  private final StaleReader staleReader;
+  private final StandbyReader standbyReader;
+  private final MutableRead convertedRead = new MutableRead();
   private final ScanQueue scans;
   private final TombstoneRemover tombstoneRemover;
   private final RoleContext context;
@@ -93,7 +95,7 @@ public final class PartitionReplica implements Replica {
         new IncarnationGuard(partition, health.getClock(), this::hasCurrentMembership);
     this.copyReceiver = new CopyReceiver(runtime);
     this.copyAuditor = new CopyAuditor(partition, partition.repairer());
-    this.staleReader = new StaleReader(partition);
+    this.standbyReader = new StandbyReader(partition);
     this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
     this.tombstoneRemover = new TombstoneRemover(partition);
     this.context =
@@ -124,23 +126,56 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handleRequest(Request request, Responder responder) {
+    switch (request) {
+      case ReadRequest read -> {
+        convertedRead.copyFrom(read);
+        handleRead(convertedRead, responder);
+      }
+      case WriteRequest write -> handleWrite(write, responder);
+    }
+  }
+
+  @Override
+  public void handleRead(MutableRead read, Responder responder) {
     runtime.metrics().requests++;
-    if (isRestoring() != isRestoreWrite(request) && isReadable()) {
-      responder.respond(request.requestId(), getRestoreRefusal(), 0, Bytes.EMPTY, 0);
-    } else if (role instanceof Leader leader
-        && incarnationGuard.mayAnswer()
-        && incarnationGuard.isConfirmed()) {
-      leader.getRouter().handleRequest(request, responder);
-    } else if (isReadable()
-        && !leavesReadsToLeader()
-        && request instanceof ReadRequest read
-        && read.level() == ReadLevel.ANY) {
-      staleReader.handleRead(read, responder);
-    } else if (role instanceof Leader && isReadable() && request instanceof ReadRequest) {
-      // F11. A write is not refused for good, because it may repeat one that has committed.
-      responder.respond(request.requestId(), Status.UNREACHABLE, 0, Bytes.EMPTY, 0);
+    if (isRestoring() && isReadable()) {
+      refuseRequest(read.getRequestId(), getRestoreRefusal(), responder);
+    } else if (role instanceof Leader leader && mayRoute()) {
+      leader.getRouter().handleRead(read, responder);
+    } else if (read.getLevel() == ReadLevel.ANY && isReadable() && !leavesReadsToLeader()) {
+      standbyReader.handleRead(read, responder);
+    } else if (role instanceof Leader && isReadable()) {
+      refuseRequest(read.getRequestId(), Status.UNREACHABLE, responder); // F11
     } else {
-      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      refuseRequest(read.getRequestId(), Status.NOT_LEADER, responder);
+    }
+  }
+
+  private void handleWrite(WriteRequest write, Responder responder) {
+    runtime.metrics().requests++;
+    if (isRestoring() != write.isRestore() && isReadable()) {
+      refuseRequest(write.requestId(), getRestoreRefusal(), responder);
+    } else if (role instanceof Leader leader && mayRoute()) {
+      leader.getRouter().handleWrite(write, responder);
+    } else {
+      // F11: a write is not refused for good, because it may repeat one that has committed.
+      refuseRequest(write.requestId(), Status.NOT_LEADER, responder);
+    }
+  }
+
+  private boolean mayRoute() {
+    return incarnationGuard.mayAnswer() && incarnationGuard.isConfirmed();
+  }
+
+  private static void refuseRequest(long requestId, Status status, Responder responder) {
+    responder.respond(requestId, status, 0, Bytes.EMPTY, 0);
+  }
+
+  @Override
+  public void abortReads() {
+    standbyReader.abortReads();
+    if (role instanceof Leader leader) {
+      leader.getRouter().abortReads();
     }
   }
 
@@ -361,10 +396,6 @@ public final class PartitionReplica implements Replica {
    */
   private boolean isRestoring() {
     return partition.state().isRestoring();
-  }
-
-  private static boolean isRestoreWrite(Request request) {
-    return request instanceof WriteRequest write && write.isRestore();
   }
 
   /** A standby may not have applied the end of the restore yet, so only the leader decides. */

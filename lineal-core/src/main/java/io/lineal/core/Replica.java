@@ -5,6 +5,7 @@ import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
@@ -35,6 +36,12 @@ public interface Replica {
 
   /** Serves a validated request for a key of this partition. */
   void handleRequest(Request request, Responder responder);
+
+  /** Like {@link #handleRequest}, but allocates nothing if the cache can answer. */
+  void handleRead(MutableRead read, Responder responder);
+
+  /** Refuses all unanswered reads of clients, because the caller is discarding this replica. */
+  void abortReads();
 
   /**
    * Scans this replica at level {@code ANY}. Returns {@link Status#OK}, or a refusal with no page.

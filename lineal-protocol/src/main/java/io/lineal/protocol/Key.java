@@ -25,7 +25,11 @@ public final class Key implements Comparable<Key> {
           "key length is " + bytes.length + " bytes; expected 1 to " + Limits.MAX_KEY_BYTES);
     }
     this.bytes = bytes;
-    this.hash = HASHER.hashBytesToLong(bytes);
+    this.hash = hashBytes(bytes, bytes.length);
+  }
+
+  static long hashBytes(byte[] bytes, int length) {
+    return HASHER.hashBytesToLong(bytes, 0, length);
   }
 
   public static Key of(String text) {

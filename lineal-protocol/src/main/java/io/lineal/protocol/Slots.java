@@ -12,10 +12,14 @@ public final class Slots {
 
   /** Returns the slot of {@code key}, or of its hash tag if it has a non-empty one. */
   public static int computeSlot(byte[] key) {
-    int tagStart = indexOf(key, '{', 0) + 1;
-    int tagEnd = tagStart == 0 ? -1 : indexOf(key, '}', tagStart);
+    return computeSlot(key, key.length);
+  }
+
+  static int computeSlot(byte[] key, int length) {
+    int tagStart = indexOf(key, '{', 0, length) + 1;
+    int tagEnd = tagStart == 0 ? -1 : indexOf(key, '}', tagStart, length);
     int crc =
-        tagEnd > tagStart ? computeCrc16(key, tagStart, tagEnd) : computeCrc16(key, 0, key.length);
+        tagEnd > tagStart ? computeCrc16(key, tagStart, tagEnd) : computeCrc16(key, 0, length);
     return crc % COUNT;
   }
 
@@ -36,8 +40,8 @@ public final class Slots {
     return partition % siteCount;
   }
 
-  private static int indexOf(byte[] key, char character, int fromIndex) {
-    for (int index = fromIndex; index < key.length; index++) {
+  private static int indexOf(byte[] key, char character, int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
       if (key[index] == character) {
         return index;
       }

@@ -261,6 +261,11 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   }
 
   @Override
+  public RequestDiagnostics getRequestDiagnostics() {
+    return environment.diagnostics();
+  }
+
+  @Override
   public DiagnosisCommands getDiagnosisCommands() {
     return new DiagnosisCommands(
         environment.diagnostics(),

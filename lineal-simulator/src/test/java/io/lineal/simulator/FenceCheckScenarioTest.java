@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.Replica;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -169,6 +170,40 @@ class FenceCheckScenarioTest extends ScriptedScenario {
 
     assertThat(replies).noneMatch(reply -> reply.status() == Status.OK);
     assertThat(version).isEqualTo(3);
+  }
+
+  @Test
+  void parkedReadFailsAtItsDeadlineAndLaterOnesAreAnswered() {
+    Node leader = cluster.selectLeader(0);
+    Runnable releaseReplies = cluster.getLog(0).holdFenceReplies();
+    long deadlineNanos = environment.loop.getNanos() + MAX_REPLY_NANOS;
+    cluster.replyChecker.submitRead(
+        leader, new ReadRequest(0, KEY, deadlineNanos, ReadLevel.MONOTONIC, 0), replies::add);
+    submitQuery(leader, Query.MONOTONIC_READ, KEY, replies::add);
+    environment.loop.runFor(2 * MAX_REPLY_NANOS);
+    assertThat(replies).map(Reply::status).containsExactly(Status.DEADLINE_EXCEEDED);
+
+    releaseReplies.run();
+    environment.loop.runFor(MAX_REPLY_NANOS);
+
+    assertThat(replies).map(Reply::status).containsExactly(Status.DEADLINE_EXCEEDED, Status.OK);
+  }
+
+  @Test
+  void discardedReplicaRefusesItsParkedAndItsForwardedReads() {
+    Node leader = cluster.selectLeader(1);
+    cluster.getLog(0).holdFenceReplies();
+    submitQuery(leader, Query.LATEST_READ, KEY, replies::add);
+    environment.loop.runFor(MAX_REPLY_NANOS);
+    cluster.getLog(1).holdFenceReplies();
+    submitQuery(leader, Query.MONOTONIC_READ, KEY, replies::add);
+    environment.loop.runFor(MAX_REPLY_NANOS);
+    assertThat(replies).isEmpty();
+
+    leader.run(Replica::abortReads);
+    environment.loop.runFor(MILLISECOND);
+
+    assertThat(replies).map(Reply::status).containsExactly(Status.NOT_LEADER, Status.NOT_LEADER);
   }
 
   @Test

@@ -66,10 +66,10 @@ public final class FenceChecker {
   }
 
   /**
-   * Returns true if the round must be the commit of an entry. The queue nodes of the previous
-   * release have no fence check, and an epoch serves nothing before its first entry has committed.
+   * Returns true if a round must be the commit of an entry. The queue nodes of the previous release
+   * have no fence check, and an epoch serves nothing before its first entry has committed.
    */
-  private boolean needsCommit() {
+  public boolean needsCommit() {
     return replica.state().getFormatLevel() == FormatLevel.PREVIOUS
         || replica.state().getPosition() == writer.getRecoveredPosition();
   }

@@ -59,7 +59,7 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
-  public final long findCached(byte[] key, int keyLength, long keyHash) {
+  public long findCached(byte[] key, int keyLength, long keyHash) {
     return base.findCached(key, keyLength, keyHash);
   }
 

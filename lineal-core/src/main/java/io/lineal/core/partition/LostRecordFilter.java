@@ -69,11 +69,21 @@ final class LostRecordFilter extends ForwardingStore {
   @Override
   public long find(Key key) {
     long handle = store.find(key);
+    return isLost(handle) ? ABSENT : handle;
+  }
+
+  @Override
+  public long findCached(byte[] key, int keyLength, long keyHash) {
+    long handle = super.findCached(key, keyLength, keyHash);
+    return isLost(handle) ? NOT_CACHED : handle;
+  }
+
+  private boolean isLost(long handle) {
     if (lostMutations == null || handle < 0) {
-      return handle;
+      return false;
     }
     store.read(handle, 0, header, 0, header.length);
-    return isLost(header) ? ABSENT : handle;
+    return isLost(header);
   }
 
   @Override

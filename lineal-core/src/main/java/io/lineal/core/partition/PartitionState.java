@@ -160,13 +160,18 @@ public final class PartitionState {
 
   /** M2, B6: returns true if this site masters {@code key}, whose committed header is given. */
   public boolean isMaster(Key key, byte[] header) {
+    return isMasterOfRecord(header)
+        && (RecordFormat.getVersion(header, 0) > 0
+            || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
+  }
+
+  /** Like {@link #isMaster}, for a key that has a record or a tombstone. */
+  public boolean isMasterOfRecord(byte[] header) {
     return serving
         && masteredSites.contains(RecordFormat.getMasterSite(header, 0))
         && !getPurge().isReleased(header)
         && (getMembership().lostRanges().isEmpty()
-            || !getMembership().isLostByEarlierTakeover(header))
-        && (RecordFormat.getVersion(header, 0) > 0
-            || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
+            || !getMembership().isLostByEarlierTakeover(header));
   }
 
   /** K6: returns the site that masters a record whose header names {@code namedSite}. */

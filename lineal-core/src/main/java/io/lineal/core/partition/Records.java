@@ -8,11 +8,15 @@ import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.StoredRecord;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -40,12 +44,33 @@ public final class Records {
   private final ExpiryClock expiryClock;
   private final byte[] header = new byte[HEADER_BYTES];
   private final byte[] uncachedHeader = new byte[HEADER_BYTES];
+  private final byte[] expiryTime = new byte[RecordFormat.EXPIRY_BYTES];
+  private final CachedRecord cachedRecord = new CachedRecord();
   private final DisputedMutations disputedUpdates = new DisputedMutations();
   private byte[] buffer = new byte[HEADER_BYTES];
 
   private InsertTable insertTable;
   private List<byte[]> absentRecords;
   private byte[] outline = new byte[HEADER_BYTES];
+
+  private final class CachedRecord implements StoredRecord {
+    private long handle;
+
+    @Override
+    public int getLength() {
+      return store.getLength(handle);
+    }
+
+    @Override
+    public void copyTo(ByteBuffer target) {
+      store.copyValue(handle, target);
+    }
+
+    @Override
+    public byte[] peekBytes() {
+      return peekRecord(handle);
+    }
+  }
 
   Records(
       RecordStore store,
@@ -69,6 +94,21 @@ public final class Records {
       insertTable = table;
       absentRecords = createAbsentRecords(table);
     }
+  }
+
+  /** Hints that the first {@code count} of {@code keyHashes} are about to be looked up. */
+  public void prefetch(long[] keyHashes, int count) {
+    store.prefetch(keyHashes, count);
+  }
+
+  /**
+   * Returns the handle of a cached, present record without allocating, or else {@code NOT_CACHED},
+   * which leaves the key to {@link ReplicaView#findRecord}. The purged tombstones and placeholders
+   * that the latter hides are bare headers.
+   */
+  public long findCachedPresent(MutableRead read) {
+    long handle = store.findCached(read.getKeyBuffer(), read.getKeyLength(), read.getKeyHash());
+    return handle >= 0 && store.getLength(handle) > HEADER_BYTES ? handle : RecordStore.NOT_CACHED;
   }
 
   /** Returns the handle of {@code key}, which never existed. */
@@ -160,26 +200,34 @@ public final class Records {
     return handle < 0 ? copyRecord(handle) : readPrefix(handle, store.getLength(handle));
   }
 
-  /** Returns true if the record's expiry time has passed. It overwrites {@link #peekRecord}. */
+  /** Returns true if the record's expiry time has passed. */
   public boolean isExpired(long handle) {
-    return RecordFormat.hasExpiry(peekHeader(handle), 0)
-        && expiryClock.isExpired(peekRecord(handle));
+    if (!RecordFormat.hasExpiry(peekHeader(handle), 0)) {
+      return false;
+    }
+    store.read(
+        handle, store.getLength(handle) - expiryTime.length, expiryTime, 0, expiryTime.length);
+    return Bytes.getLong(expiryTime, 0) <= expiryClock.getEarliestMillis();
   }
 
   /** E2: like {@link #respond}, but reports an expired record as absent, under its version. */
   public void respondHidingExpired(long handle, long requestId, Responder responder) {
-    int length = getLength(handle);
-    byte[] record = isAbsent(handle) ? getAbsentRecord(handle) : readPrefix(handle, length);
-    if (expiryClock.isExpired(record)) {
-      responder.respond(requestId, Status.OK, 0, RecordFormat.createExpired(record), HEADER_BYTES);
+    if (isExpired(handle)) {
+      byte[] expired = RecordFormat.createExpired(peekHeader(handle));
+      responder.respond(requestId, Status.OK, 0, expired, HEADER_BYTES);
     } else {
-      responder.respond(requestId, Status.OK, 0, record, length);
+      respond(handle, requestId, responder);
     }
   }
 
   /** Answers a read with the whole record, without allocating. */
   public void respond(long handle, long requestId, Responder responder) {
-    responder.respond(requestId, Status.OK, 0, peekRecord(handle), getLength(handle));
+    if (handle < 0) {
+      responder.respond(requestId, Status.OK, 0, peekRecord(handle), getLength(handle));
+    } else {
+      cachedRecord.handle = handle;
+      responder.respondWithRecord(requestId, cachedRecord);
+    }
   }
 
   /**

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** C2: the versions that a leader has assigned and not applied yet. No read sees them. */
 final class Overlay {
+  private static final int BUCKET_COUNT = 4096;
+
   private final Map<Key, PendingKey> keys = new HashMap<>();
+
+  /** The number of pending writes by the hash of their key, for {@link #mayContain}. */
+  private final int[] writeCounts = new int[BUCKET_COUNT];
 
   private static final class PendingKey {
     private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
@@ -58,6 +63,15 @@ final class Overlay {
     return pending != null && pending.writes.stream().anyMatch(write -> write.writeId() == writeId);
   }
 
+  /** Returns false if no write is pending for any key whose {@link Key#getHash} is given. */
+  boolean mayContain(long keyHash) {
+    return writeCounts[getBucket(keyHash)] > 0;
+  }
+
+  private static int getBucket(long keyHash) {
+    return (int) keyHash & (BUCKET_COUNT - 1);
+  }
+
   int getWriteCount(Key key) {
     PendingKey pending = keys.get(key);
     return pending == null ? 0 : pending.writes.size();
@@ -71,6 +85,7 @@ final class Overlay {
 
   void add(Key key, byte[] record, boolean lacksValues, RecentWrite write, long heldBytes) {
     PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey());
+    writeCounts[getBucket(key.getHash())]++;
     pending.record = record;
     pending.lacksValues = lacksValues;
     pending.writes.add(write);
@@ -78,6 +93,7 @@ final class Overlay {
   }
 
   void removeOldest(Key key, long heldBytes) {
+    writeCounts[getBucket(key.getHash())]--;
     keys.computeIfPresent(
         key,
         (_, pending) -> {

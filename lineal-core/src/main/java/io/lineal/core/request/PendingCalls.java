@@ -54,12 +54,27 @@ final class PendingCalls {
 
   /** Routes a new call, or refuses it if too many are pending. */
   void submit(Call call) {
-    if (budget.tryCharge(call)) {
-      schedule.add(call);
+    if (tryAdmit(call)) {
       router.accept(call);
+    }
+  }
+
+  /** Like {@link #submit}, for a read whose record is known not to be cached. */
+  void submitForLoad(Call call) {
+    if (tryAdmit(call)) {
+      timer.readClock();
+      awaitLoad(call);
+    }
+  }
+
+  private boolean tryAdmit(Call call) {
+    boolean admitted = budget.tryCharge(call);
+    if (admitted) {
+      schedule.add(call);
     } else {
       fail(call, Status.OVERLOADED);
     }
+    return admitted;
   }
 
   CallTimer getTimer() {

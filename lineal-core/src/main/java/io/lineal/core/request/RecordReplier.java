@@ -8,7 +8,7 @@ import io.lineal.core.partition.ReplicaView;
  * short turns: the thread keeps sending heartbeats, and the connections can drain in between.
  */
 final class RecordReplier {
-  private static final int MAX_UNPACED_BYTES = 16 << 10;
+  static final int MAX_UNPACED_BYTES = 16 << 10;
 
   private final ReplicaView replica;
   private final PendingCalls calls;

@@ -26,11 +26,11 @@ import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.function.BooleanSupplier;
@@ -52,6 +52,7 @@ public final class Router {
   private final CopySource copySource;
   private final BooleanSupplier isConfirmed;
   private final PendingCalls calls;
+  private final LeaderReader reader;
   private final RecordReplier replier;
   private final RecordExpirer expirer;
   private final RecordChecker checker;
@@ -81,6 +82,7 @@ public final class Router {
     Overlay overlay = new Overlay();
     ReadConfirmer confirmer = new ReadConfirmer(fenceChecker, overlay, replication.getMembership());
     this.calls = new PendingCalls(replica, commitLog, confirmer, this::routeCall);
+    this.reader = new LeaderReader(replica, lease, confirmer, calls);
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
     this.checker =
@@ -91,15 +93,12 @@ public final class Router {
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
 
-  public void handleRequest(Request request, Responder responder) {
-    if (request instanceof ReadRequest read && read.level() == ReadLevel.ANY) {
-      long handle = replica.findRecord(read.key());
-      if (handle != RecordReader.NOT_CACHED && hasReadableVersion(read, handle)) {
-        records.respondHidingExpired(handle, read.requestId(), responder);
-        return;
-      }
-    }
-    calls.submit(new Call(request, responder, runtime.getSite()));
+  public void handleRead(MutableRead read, Responder responder) {
+    reader.handleRead(read, responder);
+  }
+
+  public void handleWrite(WriteRequest write, Responder responder) {
+    calls.submit(new Call(write, responder, runtime.getSite()));
   }
 
   /** Moves a record that names {@code namedSite}, if this site still masters it. */
@@ -201,6 +200,7 @@ public final class Router {
 
   public void tick() {
     calls.getTimer().readClock();
+    reader.tick();
     checker.tick();
     sequencer.tick();
     forwarder.tick();
@@ -221,7 +221,16 @@ public final class Router {
   /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
   public void close() {
     calls.getTimer().readClock();
+    reader.close();
     calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));
+  }
+
+  /** Refuses the reads of this site's clients. */
+  public void abortReads() {
+    reader.close();
+    calls.getAll().stream()
+        .filter(call -> call.request instanceof ReadRequest && !isForwarded(call))
+        .forEach(call -> calls.fail(call, Status.NOT_LEADER));
   }
 
   private void routeCall(Call call) {

@@ -14,4 +14,9 @@ public interface Responder {
    *     Status} describes
    */
   void respond(long requestId, Status status, int affectedCount, byte[] record, int recordLength);
+
+  /** Answers a read with {@code OK}. An implementation can copy straight into its output. */
+  default void respondWithRecord(long requestId, StoredRecord record) {
+    respond(requestId, Status.OK, 0, record.peekBytes(), record.getLength());
+  }
 }

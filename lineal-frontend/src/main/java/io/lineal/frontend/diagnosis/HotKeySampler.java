@@ -1,5 +1,6 @@
 package io.lineal.frontend.diagnosis;
 
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Request;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -14,9 +15,19 @@ public final class HotKeySampler {
 
   public void countRequest(Request request) {
     if (--requestsUntilSample == 0) {
-      requestsUntilSample = drawInterval();
-      counter.recordSample(request);
+      recordSample(request);
     }
+  }
+
+  public void countRead(MutableRead read) {
+    if (--requestsUntilSample == 0) {
+      recordSample(read.createRequest());
+    }
+  }
+
+  private void recordSample(Request request) {
+    requestsUntilSample = drawInterval();
+    counter.recordSample(request);
   }
 
   /** A fixed interval could match a client's cycle of keys, and report one of them as hot. */

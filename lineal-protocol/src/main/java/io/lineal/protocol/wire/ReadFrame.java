@@ -26,7 +26,7 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
   }
 
   /** The mode is above the level in one byte, so that {@code NAMED} is encoded as in version 2. */
-  private static final int MODE_SHIFT = 4;
+  static final int MODE_SHIFT = 4;
 
   private static final ReadLevel[] LEVELS = ReadLevel.values();
   private static final Mode[] MODES = Mode.values();

@@ -51,9 +51,15 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
       int affectedCount,
       byte[] record,
       int recordLength) {
+    writeHeader(out, requestId, status, affectedCount, recordLength);
+    out.writeBytes(record, 0, recordLength);
+  }
+
+  /** Appends the {@link #OVERHEAD_BYTES} that precede a record of {@code recordLength}. */
+  public static void writeHeader(
+      ByteBuf out, long requestId, Status status, int affectedCount, int recordLength) {
     Frames.writeHeader(out, FrameType.REPLY, OVERHEAD_BYTES - Frames.HEADER_BYTES + recordLength);
     writeOutcome(out, requestId, status, affectedCount);
-    out.writeBytes(record, 0, recordLength);
   }
 
   /** Returns the record length if {@code in} starts with a whole {@code OK} reply, else -1. */

@@ -1,8 +1,10 @@
 package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.StoredRecord;
 import io.lineal.protocol.Bytes;
-import io.lineal.protocol.Key;
+import io.lineal.protocol.MutableRead;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Request;
@@ -23,15 +25,16 @@ import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Principal;
+import io.lineal.server.client.RequestLookahead.DecodedRequest;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
+import io.lineal.server.replica.GuardedResponder;
 import io.lineal.server.replica.PendingRequests;
 import io.lineal.server.replica.ReplicaRunner;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
 final class ClientConnection extends AcceptedConnection implements Responder {
@@ -51,6 +54,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   /** A write may have committed, so unlike a read's its reply is never replaced by a refusal. */
   private final Responder writeResponder = this::sendReply;
+
+  /** By the affected count of an {@code OK} reply, which can state the read's level. */
+  private final GuardedResponder[] readResponders =
+      new GuardedResponder[ReadLevel.values().length + 1];
 
   private long bytesToSkip;
   private long handOffBytes;
@@ -76,6 +83,41 @@ final class ClientConnection extends AcceptedConnection implements Responder {
             new RequestAuthorizer(principal),
             frame -> shard.dispatch(() -> sendPage(frame)));
     this.controlRequests = new ControlRequests(shard, service, principal, this::sendFrame);
+    Arrays.setAll(
+        readResponders,
+        levelCode ->
+            new GuardedResponder(
+                new ReadResponder(levelCode), service.getRequestDiagnostics()::countIfFailure));
+  }
+
+  /** Copies a read's record from the cache straight into the output. */
+  private final class ReadResponder implements Responder {
+    private final int levelCode;
+
+    ReadResponder(int levelCode) {
+      this.levelCode = levelCode;
+    }
+
+    @Override
+    public void respond(
+        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+      ClientConnection.this.respond(
+          requestId, status, status == Status.OK ? levelCode : affectedCount, record, recordLength);
+    }
+
+    @Override
+    public void respondWithRecord(long requestId, StoredRecord record) {
+      int length = record.getLength();
+      if (isClosed() || !hasReplyCapacity(length)) {
+        Responder.super.respondWithRecord(requestId, record);
+        return;
+      }
+      // The header is written last, so that a failure of the copy leaves no partial frame.
+      ByteBuf out = output.reserve(ReplyFrame.OVERHEAD_BYTES + length);
+      record.copyTo(out.internalNioBuffer(out.writerIndex() + ReplyFrame.OVERHEAD_BYTES, length));
+      ReplyFrame.writeHeader(out, requestId, Status.OK, levelCode, length);
+      out.writerIndex(out.writerIndex() + length);
+    }
   }
 
   @Override
@@ -108,22 +150,46 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     if (WriteFrame.isOversized(in)) {
       return refuseOversizedWrite(in);
     }
-    Frame frame = lookahead.readFrame(in);
-    if (frame == null) {
+    DecodedRequest request = lookahead.readRequest(in);
+    if (request == null) {
       return false;
     }
-    handleFrame(frame);
+    if (request.frame == null) {
+      handleRead(request);
+    } else {
+      handleFrame(request.frame);
+    }
+    request.clear();
     return true;
   }
 
   /**
-   * Prefetches {@code keys} at the replica of the first one. That usually has all of them: clients
-   * send a shard only its own keys, and most shards lead one partition.
+   * Prefetches at the replica of the first key. That usually has all of them: clients send a shard
+   * only its own keys, and most shards lead one partition.
    */
-  private void prefetchRecords(List<Key> keys) {
-    ReplicaRunner replica = service.findReplica(keys.getFirst().getSlot());
+  private void prefetchRecords(int slot, long[] keyHashes, int count) {
+    ReplicaRunner replica = service.findReplica(slot);
     if (replica != null && replica.getShard() == shard) {
-      replica.prefetchRecords(keys);
+      replica.prefetchRecords(keyHashes, count);
+    }
+  }
+
+  /** Allocates only if the reply must be filtered, refused or fetched from another shard. */
+  private void handleRead(DecodedRequest request) {
+    MutableRead read = request.read;
+    ReadLevel namedLevel = read.getLevel();
+    ReplicaRunner replica = service.findReplica(read.computeSlot());
+    if (replica != null
+        && replica.getShard() == shard
+        && request.fieldNames == null
+        && isClusterAccepted()
+        && recordRequests.tryAdmitRead(read, request.mode, shard.getInputNanos())) {
+      boolean statesLevel = RecordRequests.statesLevel(request.mode, namedLevel, read.getLevel());
+      replica.handleRead(
+          read, readResponders[statesLevel ? ReplyFrame.encodeLevel(read.getLevel()) : 0]);
+    } else {
+      ReadFrame frame = new ReadFrame(read.createRequest(), request.fieldNames, request.mode);
+      recordRequests.handleRead(frame, shard.getInputNanos(), this);
     }
   }
 
@@ -137,10 +203,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   private void handleFrame(Frame frame) {
-    if (frame instanceof ReadFrame read) {
-      recordRequests.handleRead(read, shard.getInputNanos(), this);
-      return;
-    }
     if (!clusterAccepted && service.getTopology().clusterId() != 0 && !isClusterAccepted()) {
       throw new MalformedFrameException("the node is of another cluster of the same name");
     }

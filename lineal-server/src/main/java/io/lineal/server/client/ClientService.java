@@ -1,6 +1,7 @@
 package io.lineal.server.client;
 
 import io.lineal.config.ConsistencyRules;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.diagnosis.DiagnosisCommands;
@@ -22,6 +23,8 @@ public interface ClientService {
   ConsistencyRules getConsistency();
 
   CompletableFuture<String> collectStatusJson();
+
+  RequestDiagnostics getRequestDiagnostics();
 
   DiagnosisCommands getDiagnosisCommands();
 

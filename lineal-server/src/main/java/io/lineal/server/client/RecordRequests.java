@@ -2,6 +2,7 @@ package io.lineal.server.client;
 
 import io.lineal.config.ConsistencyRules;
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordTooLargeException;
@@ -13,6 +14,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.security.AccessException;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
+import io.lineal.security.Right;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -54,12 +56,8 @@ final class RecordRequests {
       sendRefusal(Refusals.createForException(read.request().requestId(), e), target);
       return;
     }
-    if (read.mode() != ReadFrame.Mode.REPLICA) {
-      request =
-          request.withLevel(
-              rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
-    }
-    if (read.mode() == ReadFrame.Mode.DEFAULT || request.level() != read.request().level()) {
+    request = request.withLevel(selectLevel(rules, read.mode(), request.level()));
+    if (statesLevel(read.mode(), read.request().level(), request.level())) {
       responder = addLevelToReply(request.level(), responder);
     }
     List<byte[]> fieldNames = read.fieldNames();
@@ -72,6 +70,47 @@ final class RecordRequests {
     } else {
       submitter.accept(request, selector);
     }
+  }
+
+  /**
+   * Does to {@code read} what {@link #handleRead} does before it submits one. Returns false, and
+   * changes nothing, if the read must be refused or its identity is restricted.
+   */
+  boolean tryAdmitRead(MutableRead read, ReadFrame.Mode mode, long nowNanos) {
+    ConsistencyRules rules = authorizer == null ? clusterRules : findUnrestrictedRules(authorizer);
+    if (rules == null || read.getMinVersion() < 0) {
+      return false;
+    }
+    read.setHeader(
+        read.getRequestId(),
+        RequestValidator.limitDeadline(read.getDeadlineNanos(), nowNanos),
+        selectLevel(rules, mode, read.getLevel()),
+        read.getMinVersion());
+    return true;
+  }
+
+  /** Returns the identity's rules, or null unless it may read all fields of all keys. */
+  private @Nullable ConsistencyRules findUnrestrictedRules(RequestAuthorizer identity) {
+    try {
+      AccessPolicy policy = identity.principal().getPolicy();
+      return policy.hasRight(Right.READ) && !policy.isRestricted()
+          ? policy.getConsistency(clusterRules)
+          : null;
+    } catch (AccessException _) {
+      return null;
+    }
+  }
+
+  private static ReadLevel selectLevel(
+      ConsistencyRules rules, ReadFrame.Mode mode, ReadLevel namedLevel) {
+    return mode == ReadFrame.Mode.REPLICA
+        ? namedLevel
+        : rules.selectReadLevel(mode == ReadFrame.Mode.NAMED ? namedLevel : null);
+  }
+
+  /** Returns true if the reply to a read must state {@code selectedLevel}. */
+  static boolean statesLevel(ReadFrame.Mode mode, ReadLevel namedLevel, ReadLevel selectedLevel) {
+    return mode == ReadFrame.Mode.DEFAULT || selectedLevel != namedLevel;
   }
 
   /** Returns what passes a reply to {@code target}, with the level that this node selected. */

@@ -1,106 +1,136 @@
 package io.lineal.server.client;
 
-import static java.util.Objects.requireNonNull;
-
-import io.lineal.protocol.Key;
+import io.lineal.protocol.MutableRead;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
-import io.lineal.protocol.wire.MultiReadFrame;
+import io.lineal.protocol.wire.ReadDecoder;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes a run of pipelined requests, or a multi-read, at once, so that the CPU cache misses on
+ * Decodes a run of pipelined requests, or of a multi-read, at once, so that the CPU cache misses on
  * their records overlap. Each frame stays in the input until its last request is returned, so back
  * pressure still acts between two requests.
  */
 final class RequestLookahead {
-  private static final int MAX_PREFETCH_COUNT = 32;
+  private static final int MAX_RUN_LENGTH = 32;
 
   /** Bounds the decoded copies that a paused connection holds beside its input. */
   private static final int MAX_EARLY_FRAME_LENGTH = 4 << 10;
 
-  /** {@code byteCount} is the input that the request consumes. */
-  private record DecodedRequest(Frame frame, int byteCount) {}
+  /** Grows to the longest run, and is then reused. */
+  private final List<DecodedRequest> requests = new ArrayList<>();
 
-  private final ArrayDeque<DecodedRequest> requests = new ArrayDeque<>();
-  private final List<Key> keys = new ArrayList<>();
-  private final Consumer<List<Key>> prefetcher;
-  private int prefetchedCount;
+  private final ReadDecoder readDecoder = new ReadDecoder();
+  private final long[] keyHashes = new long[MAX_RUN_LENGTH];
+  private final Prefetcher prefetcher;
+  private int runLength;
+  private int nextIndex;
 
-  RequestLookahead(Consumer<List<Key>> prefetcher) {
+  /** Receives the keys of a run that are about to be looked up. */
+  @FunctionalInterface
+  interface Prefetcher {
+    /** {@code slot} is that of the first key. */
+    void prefetchRecords(int slot, long[] keyHashes, int count);
+  }
+
+  /** One read, or any other frame. It is valid until the next {@link #readRequest}. */
+  static final class DecodedRequest {
+    final MutableRead read = new MutableRead();
+    ReadFrame.Mode mode = ReadFrame.Mode.NAMED;
+    @Nullable List<byte[]> fieldNames;
+
+    /** Null for a read. */
+    @Nullable Frame frame;
+
+    /** The input that the request consumes. */
+    private int byteCount;
+
+    /** Keeps an idle connection from holding a large write or list of names. */
+    void clear() {
+      frame = null;
+      fieldNames = null;
+    }
+  }
+
+  RequestLookahead(Prefetcher prefetcher) {
     this.prefetcher = prefetcher;
   }
 
   /** Has the effect of {@link Frames#read}, but returns a multi-read as its single reads. */
-  @Nullable Frame readFrame(ByteBuf in) {
-    if (requests.isEmpty()) {
-      int startIndex = in.readerIndex();
-      Frame frame = Frames.read(in, Frames.MAX_REQUEST_LENGTH);
-      if (frame == null || !(frame instanceof MultiReadFrame || hasSmallFrame(in))) {
-        return frame;
+  @Nullable DecodedRequest readRequest(ByteBuf in) {
+    if (nextIndex == runLength) {
+      decodeRun(in);
+      if (runLength == 0) {
+        return null;
       }
-      addRequests(frame, in.readerIndex() - startIndex);
-      decodeSmallFrames(in);
-      in.readerIndex(startIndex);
-    }
-    if (prefetchedCount == 0) {
       prefetchRecords();
     }
-    prefetchedCount--;
-    DecodedRequest request = requests.remove();
-    in.skipBytes(request.byteCount());
-    return request.frame();
+    DecodedRequest request = requests.get(nextIndex++);
+    in.skipBytes(request.byteCount);
+    return request;
   }
 
-  private static boolean hasSmallFrame(ByteBuf in) {
-    int availableLength = in.readableBytes() - Integer.BYTES;
+  /** A multi-read that the last run did not finish is now at the start of {@code in}. */
+  private void decodeRun(ByteBuf in) {
+    runLength = 0;
+    nextIndex = 0;
+    int frameIndex = in.readerIndex();
+    while (runLength < MAX_RUN_LENGTH
+        && (runLength == 0 || readDecoder.hasNextRead() || hasSmallFrame(in, frameIndex))) {
+      if (runLength == requests.size()) {
+        requests.add(new DecodedRequest());
+      }
+      DecodedRequest request = requests.get(runLength);
+      if (readDecoder.hasNextRead() || readDecoder.tryOpenFrame(in, frameIndex)) {
+        request.fieldNames = readDecoder.getFieldNames();
+        request.mode = readDecoder.decodeNextRead(in, frameIndex, request.read);
+        request.byteCount = readDecoder.hasNextRead() ? 0 : readDecoder.getFrameBytes();
+      } else if (!tryDecodeFrame(in, frameIndex, request)) {
+        return;
+      }
+      frameIndex += request.byteCount;
+      runLength++;
+    }
+  }
+
+  private static boolean hasSmallFrame(ByteBuf in, int frameIndex) {
+    int availableLength = in.writerIndex() - frameIndex - Integer.BYTES;
     return availableLength > 0
-        && in.getUnsignedIntLE(in.readerIndex())
-            <= Math.min(availableLength, MAX_EARLY_FRAME_LENGTH);
+        && in.getUnsignedIntLE(frameIndex) <= Math.min(availableLength, MAX_EARLY_FRAME_LENGTH);
   }
 
-  private void decodeSmallFrames(ByteBuf in) {
-    while (requests.size() < MAX_PREFETCH_COUNT && hasSmallFrame(in)) {
-      int startIndex = in.readerIndex();
-      Frame frame = requireNonNull(Frames.read(in, Frames.MAX_REQUEST_LENGTH));
-      addRequests(frame, in.readerIndex() - startIndex);
-    }
+  private static boolean tryDecodeFrame(ByteBuf in, int frameIndex, DecodedRequest request) {
+    int startIndex = in.readerIndex();
+    request.frame = Frames.read(in.readerIndex(frameIndex), Frames.MAX_REQUEST_LENGTH);
+    request.byteCount = in.readerIndex() - frameIndex;
+    in.readerIndex(startIndex);
+    return request.frame != null;
   }
 
-  private void addRequests(Frame frame, int byteCount) {
-    if (frame instanceof MultiReadFrame multiRead) {
-      List<ReadFrame> reads = multiRead.reads();
-      for (int index = 0; index < reads.size(); index++) {
-        requests.add(
-            new DecodedRequest(reads.get(index), index == reads.size() - 1 ? byteCount : 0));
-      }
-    } else {
-      requests.add(new DecodedRequest(frame, byteCount));
-    }
-  }
-
+  /** A read above {@code ANY} is prefetched later, when its fence check has succeeded. */
   private void prefetchRecords() {
-    prefetchedCount = Math.min(requests.size(), MAX_PREFETCH_COUNT);
-    Iterator<DecodedRequest> iterator = requests.iterator();
-    for (int index = 0; index < prefetchedCount; index++) {
-      Frame frame = iterator.next().frame();
-      if (frame instanceof ReadFrame read) {
-        keys.add(read.request().key());
-      } else if (frame instanceof WriteFrame write) {
-        keys.add(write.request().key());
+    int count = 0;
+    int slot = 0;
+    for (int index = 0; index < runLength; index++) {
+      DecodedRequest request = requests.get(index);
+      if (request.frame instanceof WriteFrame write) {
+        slot = count == 0 ? write.request().key().getSlot() : slot;
+        keyHashes[count++] = write.request().key().getHash();
+      } else if (request.frame == null
+          && request.read.getLevel() == ReadLevel.ANY
+          && request.mode != ReadFrame.Mode.DEFAULT) {
+        slot = count == 0 ? request.read.computeSlot() : slot;
+        keyHashes[count++] = request.read.getKeyHash();
       }
     }
-    if (!keys.isEmpty()) {
-      prefetcher.accept(keys);
-      keys.clear();
+    if (count > 1) {
+      prefetcher.prefetchRecords(slot, keyHashes, count);
     }
   }
 }

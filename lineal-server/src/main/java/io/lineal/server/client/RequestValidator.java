@@ -49,7 +49,7 @@ final class RequestValidator {
   }
 
   /** Limits the past too: 2^63 ns ago, a moment later, compares as the distant future. */
-  private static long limitDeadline(long deadlineNanos, long nowNanos) {
+  static long limitDeadline(long deadlineNanos, long nowNanos) {
     return nowNanos + Math.clamp(deadlineNanos - nowNanos, -MAX_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 

@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.monitor.ReplicaLatencies;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Request;
 
 /** Times a sample of one replica's requests, so that the others pay only for a decrement. */
@@ -18,9 +19,14 @@ final class LatencySampler {
 
   /** Returns {@code responder}, or for a sampled request one that also records the latency. */
   Responder wrapResponder(Request request, Responder responder) {
-    if (--requestsUntilSample > 0) {
-      return responder;
-    }
+    return --requestsUntilSample > 0 ? responder : startSample(request, responder);
+  }
+
+  Responder wrapResponder(MutableRead read, Responder responder) {
+    return --requestsUntilSample > 0 ? responder : startSample(read.createRequest(), responder);
+  }
+
+  private Responder startSample(Request request, Responder responder) {
     requestsUntilSample = REQUESTS_PER_SAMPLE;
     long startNanos = System.nanoTime();
     return (requestId, status, affectedCount, record, recordLength) -> {

@@ -9,8 +9,9 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.HotKeySampler;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
-import io.lineal.protocol.Key;
+import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.ChangePageFrame;
@@ -27,7 +28,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -142,10 +142,25 @@ public final class ReplicaRunner {
     return shard;
   }
 
-  /** Hints that {@code keys} will be read. Only for the thread of {@link #getShard}. */
-  public void prefetchRecords(List<Key> keys) {
+  /** See {@link PartitionStore#prefetch(long[], int)}. Only for the thread of {@link #getShard}. */
+  public void prefetchRecords(long[] keyHashes, int count) {
     if (!scheduler.isStopped()) {
-      store.prefetch(keys);
+      store.prefetch(keyHashes, count);
+    }
+  }
+
+  /** Like {@link #handleRequest}, but allocates nothing if the cache can answer. */
+  public void handleRead(MutableRead read, GuardedResponder responder) {
+    if (scheduler.isStopped()) {
+      responder.respond(read.getRequestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      return;
+    }
+    environment.monitor().recordClientInput();
+    try {
+      hotKeySampler.countRead(read);
+      replica.handleRead(read, sampler.wrapResponder(read, responder));
+    } catch (Throwable failure) {
+      terminateReplica(failure);
     }
   }
 
@@ -361,12 +376,22 @@ public final class ReplicaRunner {
     scheduler.stop();
     try {
       environment.publishState(ReplicaState.createUnavailable(partition));
+      abortReads();
       pendingRequests.abortAll();
       scanAborts.forEach(Runnable::run);
       log.close();
       store.close();
     } finally {
       termination.complete(failure);
+    }
+  }
+
+  /** A replica that has thrown may throw again. Its remaining reads then time out. */
+  private void abortReads() {
+    try {
+      replica.abortReads();
+    } catch (RuntimeException e) {
+      LOG.warn("Partition {} cannot refuse its waiting reads", partition, e);
     }
   }
 }

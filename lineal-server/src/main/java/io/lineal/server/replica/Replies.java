@@ -1,6 +1,7 @@
 package io.lineal.server.replica;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.StoredRecord;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
@@ -29,6 +30,14 @@ final class Replies {
       responder.respond(requestId, status, affectedCount, record, recordLength);
     } catch (Throwable failure) {
       LOG.error("The receiver of a reply with status {} failed", status, failure);
+    }
+  }
+
+  static void deliverRecord(Responder responder, long requestId, StoredRecord record) {
+    try {
+      responder.respondWithRecord(requestId, record);
+    } catch (Throwable failure) {
+      LOG.error("The receiver of a record failed", failure);
     }
   }
 
