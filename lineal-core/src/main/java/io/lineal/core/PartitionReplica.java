@@ -457,12 +457,11 @@ public final class PartitionReplica implements Replica {
 
   /**
    * Requests a checkpoint once the cursor has passed a takeover's lost ranges. A restart from an
-   * earlier one would have to fetch imports by reference from the lost site (B9).
+   * earlier one may have to fetch an old log's imports by reference from the lost site (B9).
    */
   private void checkpointTakeover() {
     Membership membership = partition.state().getMembership();
-    if (!runtime.settings().importsByValue()
-        && !membership.hasPassedLostRanges(partition.getCheckpoint().cursor())
+    if (!membership.hasPassedLostRanges(partition.getCheckpoint().cursor())
         && membership.hasPassedLostRanges(partition.state().getProgress().cursor())
         && !membership.getSuccession().getLostSites().isEmpty()) {
       partition.requestCheckpoint();

@@ -10,8 +10,6 @@ import java.time.Duration;
  * @param configuredSites the sites that the node knew when the replica started
  * @param node this node's cluster-wide ID
  * @param startId a random number, drawn anew each time the replica starts
- * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1).
- *     Only the simulator sets it to false, to write logs as earlier releases did
  * @param suspicionTimeout the silence after which a standby fences its leader
  * @param leaseDuration how long this leader's successor waits after it has fenced the log (F3). A
  *     leader logs it, so the nodes of a site may have different values
@@ -34,7 +32,6 @@ public record ReplicaSettings(
     int partition,
     int partitionCount,
     long startId,
-    boolean importsByValue,
     Duration suspicionTimeout,
     Duration leaseDuration,
     Duration appendInterval,

@@ -95,14 +95,19 @@ final class Cluster {
 
   private SimulatedLog createLog(int site) {
     queueIds.put(site, environment.random.nextLong() | 1);
-    return new SimulatedLog(
-        environment,
-        configuration.rates(),
-        entry -> {
-          timelines.recordEntry(site, entry);
-          timelines.purgeChecker.checkCompletion(this, site);
-        },
-        entry -> checkTrimmedEntry(site, entry));
+    SimulatedLog log =
+        new SimulatedLog(
+            environment,
+            configuration.rates(),
+            entry -> {
+              timelines.recordEntry(site, entry);
+              timelines.purgeChecker.checkCompletion(this, site);
+            },
+            entry -> checkTrimmedEntry(site, entry));
+    if (!configuration.importsByValue()) {
+      log.logImportsByReference(site);
+    }
+    return log;
   }
 
   /** F8: gives {@code site}, whose processes have all exited, an empty queue. */

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * The shape and the settings of a simulated cluster.
  *
  * @param replicaCounts the number of replicas at each site
+ * @param importsByValue false if the logs store their entries as release 0.2.0 did (B1)
  */
 record Configuration(
     List<Integer> replicaCounts,
@@ -143,7 +144,7 @@ record Configuration(
     long retentionBytes = environment.drawElement(List.of(500L, 500L, 4000L, 1L << 20));
     return new Configuration(
         replicaCounts,
-        environment.drawBoolean(0.3),
+        environment.drawBoolean(0.9),
         Duration.ofMillis(environment.drawElement(List.of(120, 250, 250))),
         Duration.ofMillis(environment.drawElement(List.of(150, 150, 600))),
         environment.drawElement(List.of(1000L, 5000L, 1L << 20)),
@@ -172,7 +173,6 @@ record Configuration(
         /* partition= */ 0,
         /* partitionCount= */ 1,
         startId,
-        importsByValue,
         suspicionTimeout,
         nodeLease,
         APPEND_INTERVAL,

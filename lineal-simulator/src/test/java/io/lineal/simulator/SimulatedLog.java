@@ -4,10 +4,7 @@ import static io.lineal.simulator.EventLoop.MICROSECOND;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
-import io.lineal.core.format.ChangeReader;
-import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
@@ -38,6 +35,7 @@ final class SimulatedLog {
   private final List<Silence> silences = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
   private @Nullable Predicate<Change> omittedChanges;
+  private @Nullable Integer referenceSite;
   private boolean usesFirstFormat;
   private long epoch;
   private long firstPosition = 1;
@@ -89,27 +87,23 @@ final class SimulatedLog {
     };
   }
 
-  /** Format version 2 lacks the deletion limit, which follows three other longs. */
-  private static byte[] convertToFirstFormat(byte[] bytes) {
-    int limitOffset = 1 + 3 * Long.BYTES;
-    int limitEnd = limitOffset + 2 * Long.BYTES;
-    return new ByteSink(bytes.length)
-        .putByte(2)
-        .put(bytes, 1, limitOffset - 1)
-        .put(bytes, limitEnd, bytes.length - limitEnd)
-        .finish();
+  /** B1: stores later entries as release 0.2.0 did at {@code site}, with imports by reference. */
+  void logImportsByReference(int site) {
+    referenceSite = site;
   }
 
-  private static byte[] removeChanges(byte[] bytes, Predicate<Change> isOmitted) {
-    LogEntry entry = LogEntry.parse(bytes);
-    ByteSink output = new ByteSink(bytes.length).put(bytes, 0, entry.changesOffset());
-    for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
-      Change change = changes.next();
-      if (!isOmitted.test(change)) {
-        change.write(output);
-      }
+  private byte[] convertEntry(byte[] entry) {
+    byte[] stored =
+        omittedChanges == null ? entry : OldEntries.removeChanges(entry, omittedChanges);
+    if (referenceSite != null) {
+      stored = OldEntries.removeImports(stored, referenceSite);
     }
-    return output.finish();
+    if (usesFirstFormat) {
+      return OldEntries.convertHeader(stored, OldEntries.FIRST_FORMAT_VERSION);
+    }
+    return referenceSite == null
+        ? stored
+        : OldEntries.convertHeader(stored, OldEntries.SECOND_FORMAT_VERSION);
   }
 
   PartitionLog connect(SimulatedProcess process) {
@@ -173,6 +167,7 @@ final class SimulatedLog {
   SimulatedLog createCopy() {
     SimulatedLog copy = new SimulatedLog(environment, rates, _ -> {}, _ -> {});
     copy.entries.addAll(entries);
+    copy.referenceSite = referenceSite;
     copy.epoch = epoch;
     copy.firstPosition = firstPosition;
     copy.trimPosition = trimPosition;
@@ -347,8 +342,7 @@ final class SimulatedLog {
               && entry.length <= PartitionLog.MAX_ENTRY_BYTES,
           CONTRACT,
           "append exceeds the limit on uncommitted entries or on entry bytes");
-      byte[] stored = omittedChanges == null ? entry : removeChanges(entry, omittedChanges);
-      uncommitted.add(usesFirstFormat ? convertToFirstFormat(stored) : stored);
+      uncommitted.add(convertEntry(entry));
       long nanos = environment.loop.getNanos();
       lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);

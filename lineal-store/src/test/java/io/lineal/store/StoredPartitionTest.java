@@ -300,7 +300,6 @@ final class StoredPartitionTest {
             0,
             1,
             1,
-            true,
             unused,
             unused,
             unused,

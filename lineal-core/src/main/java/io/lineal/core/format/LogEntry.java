@@ -8,9 +8,6 @@ import java.util.Arrays;
  * One entry of a partition log: a format version, these header fields, then a run of {@link
  * Change}s. An entry with no change is a barrier.
  *
- * <p>An entry has two encodings with the same header. The queue's omits the imports that are logged
- * by reference (B1); the one that the leader applies and pushes to its standbys has them all.
- *
  * @param epoch with the position, identifies the entry
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry

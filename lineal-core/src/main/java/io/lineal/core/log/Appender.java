@@ -36,8 +36,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
   private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
   private final SequenceVector appended;
-  private final ByteSink allChanges = new ByteSink(1024);
-  private final ByteSink loggedChanges = new ByteSink(1024);
+  private final ByteSink changes = new ByteSink(1024);
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
   private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
@@ -80,7 +79,6 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private static final class Batch {
     private final long position;
     private final LogEntry entry;
-    private final byte[] loggedEntry;
     private final int importBytes;
     private final int writeBytes;
     private final List<Runnable> callbacks;
@@ -91,14 +89,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     private Batch(
         long position,
         LogEntry entry,
-        byte[] loggedEntry,
         int importBytes,
         int writeBytes,
         List<Runnable> callbacks,
         List<Runnable> commitCallbacks) {
       this.position = position;
       this.entry = entry;
-      this.loggedEntry = loggedEntry;
       this.importBytes = importBytes;
       this.writeBytes = writeBytes;
       this.callbacks = callbacks;
@@ -190,7 +186,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void appendCatchUpEntryIfFull() {
-    if (!closed && allChanges.size() >= Transport.CATCH_UP_MESSAGE_BYTES) {
+    if (!closed && changes.size() >= Transport.CATCH_UP_MESSAGE_BYTES) {
       sealEntry();
       appendSealedEntries();
     }
@@ -217,7 +213,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void addOwnMutation(Change mutation, Runnable onApplied) {
-    addChange(mutation, /* logged= */ true);
+    addChange(mutation);
     countItem(/* isAwaited= */ true);
     policy.recordRequest();
     appended.set(mutation.getOrigin(), mutation.getSequence());
@@ -230,31 +226,15 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   @Override
   public void addImport(Change mutation) {
     boolean critical = mutation.getNextMasterSite() == runtime.getSite() || mutation.isMultiSite();
-    // Log the payload if the origin is a former site, which cannot send it again (A5). Log a
-    // tombstone too, so that a replay from any checkpoint leaves no purged record behind (B10).
-    addImportedChange(
-        mutation,
-        critical
-            || runtime.settings().importsByValue()
-            || mutation.isTombstone()
-            || isMoveOfExistingRecord(mutation)
-            || !membership.getMember(mutation.getOrigin()).isActive());
+    addImportedChange(mutation);
     countItem(
         critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
     appended.set(mutation.getOrigin(), mutation.getSequence());
   }
 
-  /**
-   * K5: a takeover relies on another site's log to keep a successor's moves. The move of an insert
-   * need not be kept, because a rebuild starts a missing key above every earlier version.
-   */
-  private static boolean isMoveOfExistingRecord(Change mutation) {
-    return mutation.getNextMasterSite() != mutation.getOrigin() && mutation.getVersion() > 1;
-  }
-
   @Override
   public void addCopy(Change copy) {
-    addImportedChange(copy, /* logged= */ true);
+    addImportedChange(copy);
     countItem(/* isAwaited= */ true);
   }
 
@@ -333,22 +313,19 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     writer.close();
   }
 
-  private void addImportedChange(Change change, boolean logged) {
-    addChange(change, logged);
+  private void addImportedChange(Change change) {
+    addChange(change);
     importBytes += change.getLength();
     pendingImportBytes += change.getLength();
     importAllowanceBytes -= change.getLength();
   }
 
-  private void addChange(Change change, boolean logged) {
-    if (BatchPolicy.isEntryFull(allChanges.size())) {
+  private void addChange(Change change) {
+    if (BatchPolicy.isEntryFull(changes.size())) {
       sealEntry();
     }
     lastChangePosition = nextPosition;
-    change.write(allChanges);
-    if (logged) {
-      change.write(loggedChanges);
-    }
+    change.write(changes);
     addedBytes += change.getLength();
   }
 
@@ -387,7 +364,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   private void sealEntry() {
-    loggedBytes += loggedChanges.size();
+    loggedBytes += changes.size();
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
     long limitMillis = runtime.expiryClock().getStoredLimitMillis();
@@ -401,34 +378,14 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
             exportedSequence,
             required,
             membership,
-            allChanges);
-    LogEntry loggedEntry =
-        loggedChanges.size() == allChanges.size()
-            ? entry
-            : LogEntry.create(
-                writer.getEpoch(),
-                loggedBytes,
-                nowMillis,
-                limitMillis,
-                exportedSequence,
-                required,
-                membership,
-                loggedChanges);
+            changes);
     sealed.add(
-        new Batch(
-            nextPosition++,
-            entry,
-            loggedEntry.bytes(),
-            importBytes,
-            writeBytes,
-            callbacks,
-            commitCallbacks));
+        new Batch(nextPosition++, entry, importBytes, writeBytes, callbacks, commitCallbacks));
     entryOverheadBytes = QUEUE_HEADER_BYTES + entry.changesOffset();
     policy.recordSeal(itemCount);
     callbacks = new ArrayList<>();
     commitCallbacks = new ArrayList<>();
-    allChanges.clear();
-    loggedChanges.clear();
+    changes.clear();
     itemCount = 0;
     importBytes = 0;
     writeBytes = 0;
@@ -444,10 +401,10 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
       batch.sentNanos = runtime.getDeadlineClockNanos();
       uncommitted.add(batch);
       unapplied.add(batch);
-      uncommittedBytes += batch.loggedEntry.length;
+      uncommittedBytes += batch.entry.bytes().length;
       runtime.metrics().appends++;
-      runtime.metrics().appendedBytes += batch.loggedEntry.length;
-      writer.append(batch.loggedEntry);
+      runtime.metrics().appendedBytes += batch.entry.bytes().length;
+      writer.append(batch.entry.bytes());
       listener.onAppended();
     }
   }
@@ -456,7 +413,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public void onCommitted(long position) {
     while (!closed && !uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
       Batch batch = uncommitted.removeFirst();
-      uncommittedBytes -= batch.loggedEntry.length;
+      uncommittedBytes -= batch.entry.bytes().length;
       lease.extend(batch.sentNanos);
       batch.committedNanos = runtime.getNanos();
       batch.commitCallbacks.forEach(Runnable::run);

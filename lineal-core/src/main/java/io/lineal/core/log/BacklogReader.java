@@ -39,11 +39,8 @@ final class BacklogReader {
    * Returns the oldest position that can be read. A standby that is further behind takes a copy.
    */
   long getFirstPosition() {
-    boolean hasAllPayloads =
-        runtime.settings().importsByValue()
-            || replica.state().getMembership().members().size() == 1;
     // A copy from memory is cheap too, and sends a record once however often it has changed.
-    return hasAllPayloads && !replica.store().isFullyCached() && runtime.hasReached(resumeNanos)
+    return !replica.store().isFullyCached() && runtime.hasReached(resumeNanos)
         ? log.getFirstPosition()
         : Long.MAX_VALUE;
   }

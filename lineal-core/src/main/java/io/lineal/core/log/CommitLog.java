@@ -27,11 +27,7 @@ public interface CommitLog {
   /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
   void addOwnMutation(Change mutation, Runnable onApplied);
 
-  /**
-   * Adds another origin's mutation. With imports by reference (B1), its payload is logged only if
-   * this site may have to recover it alone: for a move (B3), a delete (B10), a multi-site write
-   * (T5), or a former origin (A5).
-   */
+  /** X1: adds another origin's mutation. */
   void addImport(Change mutation);
 
   void addCopy(Change copy);

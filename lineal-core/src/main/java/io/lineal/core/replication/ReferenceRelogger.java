@@ -60,7 +60,7 @@ final class ReferenceRelogger {
 
   /** B1: returns false if a replay of the log needs no other site. */
   boolean mayHaveReferences() {
-    return mayHaveReferences || !replica.runtime().settings().importsByValue();
+    return mayHaveReferences;
   }
 
   /** B3, B10: returns true if a replay of the log yields every imported move and tombstone. */
@@ -83,7 +83,13 @@ final class ReferenceRelogger {
 
   void tick() {
     long position = log.getFirstPosition();
-    if (mayHaveReferences && hasSeenTrim && !reading && position != inspectedPosition) {
+    // A later leader may have trimmed past this one's last entry.
+    boolean isReadable = position <= replica.state().getPosition();
+    if (mayHaveReferences
+        && hasSeenTrim
+        && !reading
+        && position != inspectedPosition
+        && isReadable) {
       reading = true;
       log.read(
           position,

@@ -157,7 +157,6 @@ class SiteContactsTest {
         0,
         1,
         startId,
-        true,
         unused,
         unused,
         unused,

@@ -177,7 +177,6 @@ class RecordsDerivationTest {
         /* partition= */ 0,
         /* partitionCount= */ 1,
         /* startId= */ 1,
-        /* importsByValue= */ true,
         /* suspicionTimeout= */ duration,
         /* leaseDuration= */ duration,
         /* appendInterval= */ duration,

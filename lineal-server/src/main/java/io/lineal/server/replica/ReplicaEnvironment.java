@@ -90,7 +90,6 @@ public record ReplicaEnvironment(
         partition,
         config.partitionCount(),
         RANDOM.nextLong(),
-        /* importsByValue= */ true,
         settings.suspicionTimeout(),
         settings.leaseDuration(),
         settings.appendInterval(),
