@@ -1,5 +1,6 @@
 package io.lineal.core.log;
 
+import io.lineal.core.ReplicaSettings;
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
@@ -24,12 +25,10 @@ final class BatchPolicy {
 
   private final ReplicaRuntime runtime;
   private final AppendPause pause;
-  private long lastSealNanos;
 
   BatchPolicy(ReplicaRuntime runtime) {
     this.runtime = runtime;
-    this.pause = new AppendPause(runtime.settings().appendInterval());
-    this.lastSealNanos = runtime.getNanos();
+    this.pause = new AppendPause(runtime.settings().appendInterval(), runtime.getNanos());
   }
 
   static boolean isEntryFull(int entryBytes) {
@@ -49,9 +48,14 @@ final class BatchPolicy {
     pause.recordRequest(runtime.getNanos());
   }
 
+  /** Sites that share a machine take turns within the interval. */
   void recordSeal(int itemCount) {
-    pause.recordEntry(itemCount);
-    lastSealNanos = runtime.getNanos();
+    ReplicaSettings settings = runtime.settings();
+    long nowNanos = runtime.getNanos();
+    long siteOffsetNanos =
+        settings.appendInterval().toNanos() * settings.site() / settings.configuredSites().size();
+    pause.recordSeal(
+        itemCount, nowNanos, nowNanos - runtime.scheduler().getPhaseNanos() + siteOffsetNanos);
   }
 
   /**
@@ -60,23 +64,10 @@ final class BatchPolicy {
    * sets one timer per entry.
    */
   long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
-    long intervalNanos = runtime.settings().appendInterval().toNanos();
-    long dueNanos =
-        intervalNanos == 0 || (!hasUncommittedEntry && pause.getNanos() < intervalNanos)
-            ? lastSealNanos + pause.getNanos()
-            : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
-    return isAwaited || !runtime.hasReached(dueNanos)
+    long nowNanos = runtime.getNanos();
+    long dueNanos = pause.computeDueNanos(nowNanos, hasUncommittedEntry);
+    return isAwaited || nowNanos - dueNanos < 0
         ? dueNanos
-        : lastSealNanos + IMPORT_INTERVAL_NANOS;
-  }
-
-  /**
-   * Makes the busy leaders of one machine and site append together, so that a queue node syncs once
-   * for several of them. Sites that share a machine take turns.
-   */
-  private long roundToSitePhase(long nanos, long periodNanos) {
-    long phaseNanos = periodNanos * runtime.getSite() / runtime.settings().configuredSites().size();
-    long latestNanos = nanos + periodNanos / 2;
-    return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
+        : pause.getLastSealNanos() + IMPORT_INTERVAL_NANOS;
   }
 }

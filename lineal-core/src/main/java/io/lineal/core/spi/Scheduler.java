@@ -41,6 +41,14 @@ public interface Scheduler extends Executor {
     return false;
   }
 
+  /**
+   * Returns a clock on which a site's machines agree to about a millisecond, so that their leaders
+   * can append together. An error costs only throughput.
+   */
+  default long getPhaseNanos() {
+    return getNanos();
+  }
+
   /** Runs {@code task} after the input that has already arrived, which lets work form batches. */
   @Override
   void execute(Runnable task);

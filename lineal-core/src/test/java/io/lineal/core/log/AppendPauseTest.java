@@ -3,38 +3,56 @@ package io.lineal.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Runs the leaders of one site in simulated time. A commit takes 1 ms. */
 final class AppendPauseTest {
+  private static final long STEP_NANOS = 20_000;
   private static final long MILLISECOND = 1_000_000;
-  private static final long COMMIT_NANOS = MILLISECOND;
-
-  private final AppendPause pause = new AppendPause(Duration.ofMillis(8));
+  private static final long SECOND = 1000 * MILLISECOND;
+  private static final Duration INTERVAL = Duration.ofMillis(8);
 
   @Test
   void loneWriterNeverWaits() {
-    for (int entry = 0; entry < 100; entry++) {
-      pause.recordRequest(entry * COMMIT_NANOS);
-      pause.recordEntry(1);
-      assertThat(pause.getNanos()).isZero();
-    }
+    Site site = new Site(/* partitionCount= */ 4, INTERVAL);
+    site.addWriters(1);
+
+    site.run(10 * SECOND);
+
+    assertThat(site.maxWaitNanos).isZero();
   }
 
-  @Test
-  void writersThatReturnTogetherEndALongPause() {
-    pause.recordRequest(0);
-    pause.recordRequest(8 * MILLISECOND);
-    pause.recordEntry(2);
-    assertThat(pause.getNanos()).isEqualTo(8 * MILLISECOND);
+  @ParameterizedTest
+  @CsvSource({"4, 1", "48, 1", "8, 2", "16, 4", "48, 4", "48, 16", "500, 4"})
+  void closedLoopNearlyReachesItsRateWithoutPauses(int writerCount, int partitionCount) {
+    Site site = new Site(partitionCount, INTERVAL);
+    Site siteWithoutPauses = new Site(partitionCount, Duration.ZERO);
 
-    for (int entry = 1; entry <= 10; entry++) {
-      pause.recordRequest(entry * 10L * MILLISECOND);
-      pause.recordRequest(entry * 10L * MILLISECOND + 50_000);
-      pause.recordEntry(2);
+    for (Site each : List.of(site, siteWithoutPauses)) {
+      each.addWriters(writerCount);
+      each.run(3 * SECOND);
+      each.run(10 * SECOND);
     }
 
-    assertThat(pause.getNanos()).isLessThan(MILLISECOND);
+    assertThat(site.requestCount).isGreaterThan(siteWithoutPauses.requestCount * 85 / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 10_000})
+  void independentRequestsTakeOneEntryPerInterval(int requestsPerSecond) {
+    Site site = new Site(/* partitionCount= */ 1, INTERVAL);
+    site.requestsPerSecond = requestsPerSecond;
+
+    site.run(100 * SECOND);
+
+    assertThat(site.entryCount).isLessThan(100 * 128);
   }
 
   @Test
@@ -47,23 +65,98 @@ final class AppendPauseTest {
     assertThat(simulateRequestsPerEntry(30)).isLessThan(1.01);
   }
 
-  /** Requests arrive at random, and an entry is sealed after the pause and the previous commit. */
-  private double simulateRequestsPerEntry(double requestsPerSecond) {
-    Random random = new Random(1);
-    int requestCount = 0;
-    int entryCount = 10_000;
-    long arrivalNanos = 0;
-    long sealNanos = 0;
-    for (int entry = 0; entry < entryCount; entry++) {
-      sealNanos = Math.max(arrivalNanos, sealNanos + Math.max(pause.getNanos(), COMMIT_NANOS));
-      int itemCount = 0;
-      for (; arrivalNanos <= sealNanos; itemCount++) {
-        pause.recordRequest(arrivalNanos);
-        arrivalNanos += (long) (random.nextExponential() * 1e9 / requestsPerSecond);
-      }
-      pause.recordEntry(itemCount);
-      requestCount += itemCount;
+  @Test
+  void pausesReturnWhenIndependentRequestsJoinAClosedLoop() {
+    Site site = new Site(/* partitionCount= */ 1, INTERVAL);
+    site.addWriters(48);
+    site.run(2 * SECOND);
+    site.requestsPerSecond = 3000;
+    site.run(SECOND);
+
+    site.run(10 * SECOND);
+
+    assertThat(site.entryCount).isLessThan(10 * 128);
+  }
+
+  private static double simulateRequestsPerEntry(int requestsPerSecond) {
+    Site site = new Site(/* partitionCount= */ 1, INTERVAL);
+    site.requestsPerSecond = requestsPerSecond;
+    site.run(100 * SECOND);
+    return (double) site.requestCount / site.entryCount;
+  }
+
+  private static final class Leader {
+    private final AppendPause pause;
+    private int openCount;
+    private int openWriterCount;
+    private long openNanos;
+    private long commitNanos;
+
+    private Leader(Duration interval) {
+      pause = new AppendPause(interval, 0);
     }
-    return (double) requestCount / entryCount;
+  }
+
+  private static final class Site {
+    private final Random random = new Random(1);
+    private final List<Leader> leaders;
+    private final PriorityQueue<Long> writerArrivals = new PriorityQueue<>();
+    private int requestsPerSecond;
+    private long nowNanos;
+    private long requestCount;
+    private long entryCount;
+    private long maxWaitNanos;
+
+    private Site(int partitionCount, Duration interval) {
+      leaders = Stream.generate(() -> new Leader(interval)).limit(partitionCount).toList();
+    }
+
+    /** Each writer sends its next request within 0.5 ms after the commit of its last. */
+    private void addWriters(int count) {
+      for (int index = 0; index < count; index++) {
+        writerArrivals.add(nowNanos + MILLISECOND + random.nextLong(MILLISECOND / 2));
+      }
+    }
+
+    /** Resets the counters, and advances the time. */
+    private void run(long durationNanos) {
+      requestCount = 0;
+      entryCount = 0;
+      for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += STEP_NANOS) {
+        while (!writerArrivals.isEmpty() && writerArrivals.element() <= nowNanos) {
+          writerArrivals.remove();
+          submitRequest().openWriterCount++;
+        }
+        if (random.nextDouble() < (double) requestsPerSecond * STEP_NANOS / SECOND) {
+          submitRequest();
+        }
+        leaders.forEach(this::sealIfDue);
+      }
+    }
+
+    private Leader submitRequest() {
+      Leader leader = leaders.get(random.nextInt(leaders.size()));
+      leader.pause.recordRequest(nowNanos);
+      if (leader.openCount++ == 0) {
+        leader.openNanos = nowNanos;
+      }
+      return leader;
+    }
+
+    private void sealIfDue(Leader leader) {
+      if (leader.openCount == 0
+          || nowNanos < leader.pause.computeDueNanos(nowNanos, nowNanos < leader.commitNanos)
+          || nowNanos < leader.commitNanos) {
+        return;
+      }
+      leader.pause.recordSeal(leader.openCount, nowNanos, /* sitePhaseNanos= */ 0);
+      leader.commitNanos = nowNanos + MILLISECOND;
+      maxWaitNanos = Math.max(maxWaitNanos, nowNanos - leader.openNanos);
+      requestCount += leader.openCount;
+      entryCount++;
+      addWriters(leader.openWriterCount);
+      leader.openCount = 0;
+      leader.openWriterCount = 0;
+    }
   }
 }
