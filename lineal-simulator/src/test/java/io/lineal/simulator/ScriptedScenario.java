@@ -27,7 +27,7 @@ abstract class ScriptedScenario {
   static final Key OTHER_KEY = Key.of("other");
   static final long TIMEOUT = 9 * SECOND;
 
-  final Environment environment = new Environment(1);
+  final Environment environment = new Environment(Long.getLong("simulator.scenarioSeed", 1));
   final Cluster cluster;
   final Client client;
   final LivenessChecker liveness;
