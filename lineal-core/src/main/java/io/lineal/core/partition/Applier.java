@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 public final class Applier {
   private static final int GROUP_SIZE = 16;
-  private static final int MAX_GROUPS_PER_TASK = 32;
+  private static final int MAX_GROUPS_PER_TASK = 8;
   private static final long FULL_STORE_POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Scheduler scheduler;
@@ -35,7 +35,14 @@ public final class Applier {
   private long submittedPosition;
   private boolean running;
 
-  private record Batch(ChangeReader changes, boolean ahead, Runnable onApplied) {}
+  private record Batch(ChangeReader changes, Kind kind, Runnable onApplied) {}
+
+  private enum Kind {
+    ENTRY,
+    AHEAD,
+    CALLBACK,
+    DISCARDABLE_CALLBACK
+  }
 
   Applier(Scheduler scheduler, RecordStore store, Records records, PartitionState state) {
     this.scheduler = scheduler;
@@ -62,6 +69,7 @@ public final class Applier {
     submittedPosition++;
     submitBatch(
         entry.readChanges(),
+        Kind.ENTRY,
         () -> {
           state.finishEntry(entry);
           onApplied.run();
@@ -70,7 +78,7 @@ public final class Applier {
 
   /** Submits committed changes from this site's leader that alter records, but not the progress. */
   public void submitAhead(ChangeReader changes, Runnable onApplied) {
-    submitBatch(new Batch(changes, /* ahead= */ true, onApplied));
+    submitBatch(changes, Kind.AHEAD, onApplied);
   }
 
   /** Submits the end of a copy from a replica of this site that had reached {@code source}. */
@@ -85,16 +93,27 @@ public final class Applier {
 
   /** Runs {@code callback} once everything submitted so far is applied. */
   public void afterSubmitted(Runnable callback) {
-    submitBatch(new ChangeReader(Bytes.EMPTY, 0), callback);
+    submitBatch(new ChangeReader(Bytes.EMPTY, 0), Kind.CALLBACK, callback);
   }
 
-  private void submitBatch(ChangeReader changes, Runnable onApplied) {
-    submitBatch(new Batch(changes, /* ahead= */ false, onApplied));
+  /** Like {@link #afterSubmitted}, but {@link #discardWaitingEntries} may drop the callback. */
+  public void afterSubmittedUnlessDiscarded(Runnable callback) {
+    submitBatch(new ChangeReader(Bytes.EMPTY, 0), Kind.DISCARDABLE_CALLBACK, callback);
   }
 
-  private void submitBatch(Batch batch) {
-    batches.add(batch);
-    prefetcher.handleSubmitted(batch.changes());
+  /** Takes back the last entries, as far as none has begun and nothing else waits for them. */
+  public void discardWaitingEntries() {
+    while (batches.size() > 1
+        && (batches.getLast().kind() == Kind.ENTRY
+            || batches.getLast().kind() == Kind.DISCARDABLE_CALLBACK)) {
+      submittedPosition -= batches.removeLast().kind() == Kind.ENTRY ? 1 : 0;
+    }
+    prefetcher.discardWindow();
+  }
+
+  private void submitBatch(ChangeReader changes, Kind kind, Runnable onApplied) {
+    batches.add(new Batch(changes, kind, onApplied));
+    prefetcher.handleSubmitted(changes);
     if (!running) {
       running = true;
       applyBatches();
@@ -114,7 +133,7 @@ public final class Applier {
           scheduler.execute(this::applyBatches);
           return;
         }
-        if (!applyGroup(changes, batches.getFirst().ahead())) {
+        if (!applyGroup(changes, batches.getFirst().kind() == Kind.AHEAD)) {
           Key key = changes.peek().getKey();
           prefetcher.handleMiss(key);
           records.loadForChange(key, this::applyBatches);

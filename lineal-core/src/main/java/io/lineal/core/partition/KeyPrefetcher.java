@@ -15,11 +15,12 @@ import java.util.stream.Stream;
  * miss would wait for the disk in turn.
  *
  * <p>A window that exceeds the cache evicts its own keys before their use. The window therefore
- * halves at each such miss, and grows slowly (journal/health.md).
+ * shrinks by a quarter at each such miss, and grows slowly (journal/health.md).
  */
 final class KeyPrefetcher {
   private static final int MAX_PENDING_LOAD_COUNT = 1024;
   private static final int MAX_WINDOW_SIZE = 16_384;
+  private static final int CHANGES_PER_GROWTH = 4;
 
   private final RecordStore store;
   private final Records records;
@@ -30,6 +31,7 @@ final class KeyPrefetcher {
   private final ArrayDeque<ChangeReader> unexaminedChanges = new ArrayDeque<>();
 
   private int examinedCount;
+  private int appliedCount;
   private int windowSize = MAX_PENDING_LOAD_COUNT;
 
   KeyPrefetcher(
@@ -52,15 +54,15 @@ final class KeyPrefetcher {
     } else if (examinedCount > 0) {
       discardWindow();
     }
-    if (changeCount > 0 && windowSize < MAX_WINDOW_SIZE) {
-      windowSize++;
-    }
+    appliedCount += changeCount;
+    windowSize = Math.min(windowSize + appliedCount / CHANGES_PER_GROWTH, MAX_WINDOW_SIZE);
+    appliedCount %= CHANGES_PER_GROWTH;
   }
 
   /** Fills the window. The next change has {@code missingKey}, which is not cached. */
   void handleMiss(Key missingKey) {
     if (examinedCount > 0 && !pendingKeys.contains(missingKey)) {
-      windowSize = Math.max(Math.min(windowSize, examinedCount) / 2, 1);
+      windowSize = Math.max(Math.min(windowSize, examinedCount) * 3 / 4, 1);
       discardWindow();
     }
     if (pendingKeys.size() >= MAX_PENDING_LOAD_COUNT) {
@@ -91,7 +93,7 @@ final class KeyPrefetcher {
     }
   }
 
-  private void discardWindow() {
+  void discardWindow() {
     examinedCount = 0;
     unexaminedChanges.clear();
   }

@@ -123,7 +123,7 @@ final class Follower {
     if (canAdopt && (lacksImports || isBeyondHistory)) {
       startCopy(heartbeat.applied());
     } else if (applier.getSubmittedPosition() >= heartbeat.applied().position()) {
-      applier.afterSubmitted(() -> compareWithLeader(heartbeat));
+      applier.afterSubmittedUnlessDiscarded(() -> compareWithLeader(heartbeat));
     }
   }
 
@@ -205,6 +205,8 @@ final class Follower {
         runtime.settings().partition(),
         partition.state().getPosition(),
         target.position());
+    // The copy repeats them, and meanwhile the leader's history could pass its target.
+    applier.discardWaitingEntries();
     uncommitted.clear();
     lacksImports = false;
     pushRestartCount++;
