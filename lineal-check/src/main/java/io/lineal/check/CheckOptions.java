@@ -3,6 +3,7 @@ package io.lineal.check;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a run.
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
  * @param backgroundRate background writes per second, over all sites
  * @param recordCount the small records that are loaded before a takeover or a new site
  * @param outputDirectory where a failed run keeps its history and node logs, in a new directory
+ * @param previousJarDirectory the previous release, for a scenario that starts on it
  */
 public record CheckOptions(
     long seed,
@@ -18,4 +20,5 @@ public record CheckOptions(
     int backgroundRate,
     int recordCount,
     Path outputDirectory,
+    @Nullable Path previousJarDirectory,
     Consumer<String> progress) {}

@@ -2,6 +2,7 @@ package io.lineal.check;
 
 import io.lineal.admin.Json;
 import io.lineal.check.fault.CheckContext;
+import io.lineal.check.fault.NodeBuilds;
 import io.lineal.check.fault.Scenario;
 import io.lineal.check.fault.StatusMonitor;
 import io.lineal.check.history.History;
@@ -36,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -111,8 +113,15 @@ public final class CheckRun implements AutoCloseable {
               "Omitting failing disks, cuts inside a site, reused addresses and suspensions, which need "
                   + String.join("; ", missing));
     }
-    try (LocalCluster cluster = LocalCluster.start(clusterOptions)) {
-      return runOnCluster(scenario, cluster, clusterOptions, null, options);
+    NodeBuilds builds =
+        scenario.startsOnPreviousRelease()
+            ? new NodeBuilds(Objects.requireNonNull(options.previousJarDirectory()))
+            : null;
+    try (LocalCluster cluster =
+        builds == null
+            ? LocalCluster.start(clusterOptions)
+            : LocalCluster.start(clusterOptions, builds)) {
+      return runOnCluster(scenario, cluster, clusterOptions, /* sandbox= */ null, builds, options);
     }
   }
 
@@ -121,6 +130,7 @@ public final class CheckRun implements AutoCloseable {
       LocalCluster cluster,
       ClusterOptions clusterOptions,
       @Nullable Sandbox sandbox,
+      @Nullable NodeBuilds builds,
       CheckOptions options)
       throws IOException, InterruptedException {
     try (CheckRun run = new CheckRun(cluster.getConfig(), options)) {
@@ -133,6 +143,7 @@ public final class CheckRun implements AutoCloseable {
               cluster,
               clusterOptions,
               sandbox,
+              builds,
               run.endpoints,
               run.monitor,
               run.log,

@@ -61,6 +61,7 @@ public final class SandboxedRun {
               parameters.backgroundRate(),
               parameters.recordCount(),
               parameters.outputDirectory(),
+              /* previousJarDirectory= */ null,
               System.out::println);
       Sandbox sandbox =
           Sandbox.enter(
@@ -71,6 +72,7 @@ public final class SandboxedRun {
               sandbox.startCluster(),
               parameters.clusterOptions(),
               sandbox,
+              /* builds= */ null,
               options);
       Files.writeString(directory.resolve(REPORT_FILE), Json.format(report));
       exitCode = 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.Address;
 import io.lineal.config.Units;
+import io.lineal.protocol.Build;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class Lineal {
           ServerCommand.class,
           NodeCommand.class,
           PreflightCommand.class,
+          UpgradeCommand.class,
           GetCommand.class,
           SetCommand.class,
           SetIfAbsentCommand.class,
@@ -182,7 +184,7 @@ public final class Lineal {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"lineal " + Lineal.class.getPackage().getImplementationVersion()};
+      return new String[] {"lineal " + Build.getVersion()};
     }
   }
 }

@@ -76,6 +76,9 @@ final class Maintenance implements Closeable {
     if (site != null) {
       identity.saveSite(site);
       metadataStore.setSite(site);
+      if (metadata.isMarked()) {
+        identity.mark();
+      }
     }
     metadata.listTrimPoints().forEach(store::trim);
     store.expireOldFile(maxFileAge);

@@ -15,12 +15,12 @@ public final class QueueFormats {
     versions.put("queue_segment", LedgerStore.FORMAT_VERSION);
     versions.put("queue_entry", LedgerEntryCodec.HIGHEST_FORMAT);
     versions.put("queue_ledger_chain", LedgerChain.VERSION);
-    versions.put("queue_identity", QueueNodeIdentity.VERSION);
+    versions.put("queue_identity", QueueIdentityFile.getVersion(level));
     versions.put("queue_disk_registry", DiskRegistry.VERSION);
     versions.put("queue_start_registry", StartRegistry.VERSION);
     versions.put("queue_membership", QueueMembership.FORMAT.version());
-    versions.put("queue_site_record", SiteRecord.VERSION);
     versions.put("queue_ledger_protocol", LedgerMessageCodec.getVersion(level));
+    versions.put("queue_site_record", SiteRecord.getVersion(level));
     versions.put("queue_repair_protocol", RepairServer.VERSION);
     return versions;
   }

@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import com.google.common.io.ByteStreams;
 import io.lineal.files.DurableFiles;
+import io.lineal.protocol.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ final class QueueIdentityFile {
   private final Path file;
   private volatile QueueNodeIdentity identity;
   private boolean unreadable;
+  private volatile boolean marked;
 
   /** Refuses a {@code directory} of another cluster, site or node than {@code configured}. */
   QueueIdentityFile(Path directory, QueueNodeIdentity configured) throws IOException {
@@ -38,11 +40,33 @@ final class QueueIdentityFile {
     }
     byte[] body = MetadataEncoding.removeChecksum(contents);
     if (body != null) {
+      marked = body.length > 0 && body[0] == getVersion(FormatLevel.CURRENT);
+      if (marked) {
+        body[0] = QueueNodeIdentity.VERSION;
+      }
       QueueNodeIdentity stored = QueueNodeIdentity.read(ByteStreams.newDataInput(body));
       identity.checkMatch(stored, "data directory " + directory);
       identity = stored;
     } else {
       LOG.warn("{} is damaged; it will be written again from the ZooKeeper files", file);
+    }
+  }
+
+  /** The file has the same contents at both levels. Connections keep the identity's own version. */
+  static int getVersion(FormatLevel level) {
+    return level.select(QueueNodeIdentity.VERSION, 2);
+  }
+
+  /** U3: returns true if the previous release refuses the directory. Thread-safe. */
+  boolean isMarked() {
+    return marked;
+  }
+
+  /** U3: the previous release reads this file first, and stops at its version before any change. */
+  void mark() throws IOException {
+    if (!marked && !unreadable) {
+      writeIdentity(identity, /* isMarked= */ true);
+      marked = true;
     }
   }
 
@@ -60,7 +84,7 @@ final class QueueIdentityFile {
     }
     if (identity.site().queueId() == null) {
       if (!unreadable) {
-        writeIdentity(found);
+        writeIdentity(found, marked);
       }
       identity = found;
     }
@@ -73,12 +97,14 @@ final class QueueIdentityFile {
 
   void replaceIfUnreadable() throws IOException {
     if (unreadable) {
-      writeIdentity(identity);
+      writeIdentity(identity, marked);
       unreadable = false;
     }
   }
 
-  private void writeIdentity(QueueNodeIdentity value) throws IOException {
-    DurableFiles.write(file, MetadataEncoding.appendChecksum(value.encode()));
+  private void writeIdentity(QueueNodeIdentity value, boolean isMarked) throws IOException {
+    byte[] body = value.encode();
+    body[0] = (byte) getVersion(isMarked ? FormatLevel.CURRENT : FormatLevel.PREVIOUS);
+    DurableFiles.write(file, MetadataEncoding.appendChecksum(body));
   }
 }

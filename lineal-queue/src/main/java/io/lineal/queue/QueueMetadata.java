@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a queue node reads from one ZooKeeper data tree.
  *
+ * @param isMarked true if the site has the {@link SiteMark}
  * @param membership null until a storage node has stored one
  * @param chains by partition
  */
 record QueueMetadata(
     @Nullable SiteRecord site,
+    boolean isMarked,
     @Nullable QueueMembership membership,
     Map<Integer, LedgerChain> chains) {
 
@@ -44,6 +46,7 @@ record QueueMetadata(
     }
     return new QueueMetadata(
         site,
+        site != null && SiteRecord.isMarked(tree.getNode(SiteRecord.PATH).getData()),
         membership == null ? null : QueueMembership.FORMAT.decode(membership.getData()),
         chains);
   }

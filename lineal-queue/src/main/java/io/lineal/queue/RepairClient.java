@@ -49,6 +49,10 @@ final class RepairClient {
     return sendRequest(createRequest(RepairServer.STATUS_REQUEST), PeerStatus::read);
   }
 
+  QueueNodeBuild fetchBuild() throws IOException {
+    return sendRequest(createRequest(RepairServer.BUILD_REQUEST), QueueNodeBuild::read);
+  }
+
   ZooKeeperImage fetchZooKeeperImage() throws IOException {
     return sendRequest(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
   }

@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import io.lineal.protocol.Build;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
@@ -42,6 +43,7 @@ final class RepairServer {
   static final int ENTRIES_REQUEST = 4;
   static final int REGISTRATION_REQUEST = 5;
   static final int START_CLAIM_REQUEST = 6;
+  static final int BUILD_REQUEST = 7;
   static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
@@ -152,6 +154,8 @@ final class RepairServer {
       case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);
       case REGISTRATION_REQUEST -> registerDisk(input);
       case START_CLAIM_REQUEST -> validateClaim(input, output);
+      case BUILD_REQUEST ->
+          new QueueNodeBuild(Build.getVersion(), identity.isMarked()).write(output);
       default -> throw new IOException("request type " + type + " is unknown");
     }
     output.flush();

@@ -1,16 +1,27 @@
 package io.lineal.queue;
 
+import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.UUID;
 
-/** The site-wide facts in ZooKeeper, written once by the first storage node that joins. */
+/**
+ * The site-wide facts in ZooKeeper, written once by the first storage node that joins. {@link
+ * SiteMark} raises only their version.
+ */
 record SiteRecord(ClusterIdentity identity, UUID queueId) {
   static final String PATH = "/site";
 
-  static final int VERSION = 1;
+  static int getVersion(FormatLevel level) {
+    return level.select(1, 2);
+  }
+
+  /** Returns true if {@code bytes}, an encoded record, have the {@link SiteMark}. */
+  static boolean isMarked(byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == getVersion(FormatLevel.CURRENT);
+  }
 
   /**
    * Returns the parent of the ledger chains. Like {@link #createHello} it names the queue ID, so a
@@ -26,14 +37,15 @@ record SiteRecord(ClusterIdentity identity, UUID queueId) {
   }
 
   byte[] encode() throws IOException {
-    return MetadataEncoding.encode(VERSION, this, SiteRecord::write);
+    return MetadataEncoding.encode(getVersion(FormatLevel.PREVIOUS), this, SiteRecord::write);
   }
 
   static SiteRecord decode(byte[] bytes) throws IOException {
-    return MetadataEncoding.decode(VERSION, bytes, SiteRecord::read);
+    FormatLevel level = isMarked(bytes) ? FormatLevel.CURRENT : FormatLevel.PREVIOUS;
+    return MetadataEncoding.decode(getVersion(level), bytes, SiteRecord::read);
   }
 
-  private static void write(DataOutput output, SiteRecord record) throws IOException {
+  static void write(DataOutput output, SiteRecord record) throws IOException {
     ClusterIdentity identity = record.identity();
     output.writeUTF(identity.clusterName());
     MetadataEncoding.writeList(output, identity.siteNames(), DataOutput::writeUTF);
@@ -43,7 +55,7 @@ record SiteRecord(ClusterIdentity identity, UUID queueId) {
     output.writeLong(record.queueId().getLeastSignificantBits());
   }
 
-  private static SiteRecord read(DataInput input) throws IOException {
+  static SiteRecord read(DataInput input) throws IOException {
     ClusterIdentity identity =
         new ClusterIdentity(
             input.readUTF(),

@@ -16,7 +16,9 @@ record ZooKeeperHistory(
     List<ImageFile> dataFiles, ZooKeeperCheckpoint checkpoint, QueueMetadata metadata) {
   static final ZooKeeperHistory EMPTY =
       new ZooKeeperHistory(
-          List.of(), ZooKeeperCheckpoint.EMPTY, new QueueMetadata(null, null, Map.of()));
+          List.of(),
+          ZooKeeperCheckpoint.EMPTY,
+          new QueueMetadata(null, /* isMarked= */ false, null, Map.of()));
 
   /**
    * The order of ZooKeeper's election: a later history has all that an earlier one committed. One

@@ -61,12 +61,16 @@ final class FormatsTest {
       @ForAll String name,
       @ForAll List<String> sites,
       @ForAll long number,
-      @ForAll @ByteRange(min = 2) byte otherVersion)
+      @ForAll @ByteRange(min = 3) byte otherVersion)
       throws IOException {
     SiteRecord record =
         new SiteRecord(new ClusterIdentity(name, sites, "a", 4), new UUID(number, ~number));
     byte[] stored = record.encode();
 
+    assertThat(SiteRecord.decode(stored)).isEqualTo(record);
+    assertThat(SiteRecord.isMarked(stored)).isFalse();
+    stored[0] = 2;
+    assertThat(SiteRecord.isMarked(stored)).isTrue();
     assertThat(SiteRecord.decode(stored)).isEqualTo(record);
     stored[0] = otherVersion;
     assertThatThrownBy(() -> SiteRecord.decode(stored)).hasMessageContaining("format version");

@@ -35,6 +35,7 @@ import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
+import io.lineal.protocol.admin.UpgradeCommand;
 import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
 import io.lineal.server.diagnosis.MonitoringEvents;
@@ -47,6 +48,7 @@ import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.status.MonitoringStatus;
 import io.lineal.status.NodeStatus;
 import io.lineal.status.ReplicaReport;
+import io.lineal.status.StatusJson;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -68,12 +70,14 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private final QueueMonitor queueMonitor;
   private final PlacementService placement;
   private final NodeCommands commands;
+  private final UpgradeService upgrade;
   private final boolean restarted;
 
   NodeServices(
       NodeRouter router,
       QueueClient queue,
       QueueMonitor queueMonitor,
+      UpgradeService upgrade,
       @Nullable NodeTls tls,
       boolean restarted) {
     ReplicaEnvironment environment = router.getEnvironment();
@@ -86,6 +90,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.diagnostics = environment.diagnostics();
     this.events = environment.events();
     this.tls = tls;
+    this.upgrade = upgrade;
     this.restarted = restarted;
     this.queueMonitor = queueMonitor;
     this.placement =
@@ -104,6 +109,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   void joinSite(UUID queueId) throws IOException, InterruptedException {
     router.setQueueId(queueId);
     placement.joinSite();
+    upgrade.start();
   }
 
   PlacementService getPlacementService() {
@@ -124,6 +130,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   public String runAdminCommand(AdminCommand command) throws IOException {
     return switch (command) {
       case MembershipCommand membership -> commands.runCommand(membership).toJson();
+      case UpgradeCommand step -> StatusJson.format(upgrade.runCommand(step));
       case ReplicaCommand replicaCommand -> {
         runReplicaCommand(replicaCommand);
         yield "{}";
@@ -244,7 +251,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
         config.settings().generation(),
         config.settings().tombstoneRetention().toMillis(),
         isReady(),
-        FormatVersions.getVersions(router.getEnvironment().formatLevel().get()),
+        FormatVersions.getVersions(upgrade.getDirectoryLevel()),
         ProcessHandle.current().pid(),
         ProcessUsage.readCpuSeconds(),
         ProcessUsage.readResidentBytes(),

@@ -142,9 +142,16 @@ public final class StorageNode implements AutoCloseable {
     WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
     NodeRouter router =
         new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
+    UpgradeService upgrade =
+        resources.add(new UpgradeService(directory, router.getReplicas(), queue, tls));
     NodeServices services =
         new NodeServices(
-            router, queue, queueMonitor, tls, /* restarted= */ directory.getQueueId() != null);
+            router,
+            queue,
+            queueMonitor,
+            upgrade,
+            tls,
+            /* restarted= */ directory.getQueueId() != null);
     resources.add(router.startListening(services));
     warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
     startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);

@@ -13,6 +13,7 @@ import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -102,6 +103,12 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
       description = "The sites of the temporary cluster. Default: 5.")
   private @Nullable Integer siteCount;
 
+  @Option(
+      names = "--previous-release",
+      paramLabel = "DIRECTORY",
+      description = "For an upgrade: the lib directory of the previous release, with its jars.")
+  private @Nullable Path previousJarDirectory;
+
   @Option(names = "--secure", description = "Gives the temporary cluster TLS and identities.")
   private boolean secure;
 
@@ -175,6 +182,7 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
             rate,
             recordCount,
             outputDirectory,
+            previousJarDirectory,
             this::printProgress);
     if (mode.configFile != null) {
       return CheckRun.runExternal(ClusterConfig.read(mode.configFile), options);
@@ -183,6 +191,12 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
     if (scenario.takesSiteOver() && siteCount != null && siteCount < 3) {
       throw new ParameterException(
           spec.commandLine(), "--sites is " + siteCount + "; a takeover needs at least 3");
+    }
+    if (scenario.startsOnPreviousRelease()
+        && (previousJarDirectory == null || !Files.isDirectory(previousJarDirectory))) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--previous-release must name the lib directory of the previous release");
     }
     return CheckRun.runScenario(scenario, createClusterOptions(scenario), options);
   }

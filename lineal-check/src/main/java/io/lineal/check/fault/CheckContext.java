@@ -39,6 +39,7 @@ public final class CheckContext extends FaultContext {
   final RandomGenerator random;
   private final ClusterOptions clusterOptions;
   private final @Nullable Sandbox sandbox;
+  private final @Nullable NodeBuilds builds;
   private final List<Concurrently.Step> finalChecks = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();
@@ -47,6 +48,7 @@ public final class CheckContext extends FaultContext {
       LocalCluster cluster,
       ClusterOptions clusterOptions,
       @Nullable Sandbox sandbox,
+      @Nullable NodeBuilds builds,
       Endpoints endpoints,
       StatusMonitor monitor,
       FaultLog log,
@@ -58,6 +60,7 @@ public final class CheckContext extends FaultContext {
     super(cluster, log, NodeFaults.RECOVERY_TIMEOUT);
     this.clusterOptions = clusterOptions;
     this.sandbox = sandbox;
+    this.builds = builds;
     this.endpoints = endpoints;
     this.monitor = monitor;
     this.recorder = recorder;
@@ -103,6 +106,10 @@ public final class CheckContext extends FaultContext {
     return basePort == null
         ? options
         : options.withBasePort(basePort + LocalCluster.MAX_PORT_COUNT);
+  }
+
+  NodeBuilds getBuilds() {
+    return Objects.requireNonNull(builds);
   }
 
   boolean hasSandbox() {

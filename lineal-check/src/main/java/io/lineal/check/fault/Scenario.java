@@ -35,6 +35,12 @@ public enum Scenario {
   ROLLING_RESTART(
       "Restarts every node in turn with SIGTERM; no request may fail",
       NodeScenarios::restartAllNodes),
+  UPGRADE(
+      "Upgrades from --previous-release, rolls back, upgrades and finalizes; no request may fail (one round)",
+      UpgradeScenarios::upgradeCluster),
+  INTERRUPTED_UPGRADE(
+      "Kills and wipes nodes and cuts a site, with mixed builds and while finalizing (one round)",
+      UpgradeScenarios::interruptUpgrade),
   ALTERED_RECORD(
       "Alters one of a million records on disk; verify must find and repair it (one round)",
       AlteredRecordScenario::runRound),
@@ -283,6 +289,8 @@ public enum Scenario {
           SITE_ADD_REMOVE,
           SITE_REPLACE,
           EXPIRY,
+          UPGRADE,
+          INTERRUPTED_UPGRADE,
           PREFIX_INSERTS ->
           true;
       default -> takesSiteOver();
@@ -301,6 +309,10 @@ public enum Scenario {
           true;
       default -> false;
     };
+  }
+
+  public boolean startsOnPreviousRelease() {
+    return this == UPGRADE || this == INTERRUPTED_UPGRADE;
   }
 
   private boolean loadsRecords() {

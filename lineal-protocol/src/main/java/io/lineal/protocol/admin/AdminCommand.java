@@ -3,7 +3,7 @@ package io.lineal.protocol.admin;
 import java.util.List;
 
 /** A request to a storage node that needs the admin right. */
-public sealed interface AdminCommand permits MembershipCommand, ReplicaCommand {
+public sealed interface AdminCommand permits MembershipCommand, ReplicaCommand, UpgradeCommand {
   /** Returns the wire form: the command's name, then its arguments. */
   List<String> toWords();
 

@@ -26,6 +26,9 @@ import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
+import io.lineal.protocol.admin.UpgradeCommand.ListBuilds;
+import io.lineal.protocol.admin.UpgradeCommand.MarkDirectories;
+import io.lineal.protocol.admin.UpgradeCommand.RaiseFormatLevel;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -88,6 +91,9 @@ final class CommandWords {
           case SetPrefix.NAME -> new SetPrefix(readWord(), readWord());
           case RemovePrefix.NAME -> new RemovePrefix(readWord());
           case RebuildReplica.NAME -> new RebuildReplica(readInteger());
+          case ListBuilds.NAME -> new ListBuilds();
+          case MarkDirectories.NAME -> new MarkDirectories();
+          case RaiseFormatLevel.NAME -> new RaiseFormatLevel();
           default -> throw new IllegalArgumentException("the admin command is unknown");
         };
     if (index < words.size()) {

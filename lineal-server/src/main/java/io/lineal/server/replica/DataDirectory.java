@@ -101,7 +101,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /** U3: returns true if the previous release refuses this directory. */
-  public synchronized boolean isMarked() {
+  public boolean isMarked() {
     return MARKED_FORMAT.equals(identity.getProperty(FORMAT));
   }
 

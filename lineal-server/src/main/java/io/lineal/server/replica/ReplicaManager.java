@@ -1,6 +1,7 @@
 package io.lineal.server.replica;
 
 import io.lineal.core.SiteCommand;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.server.placement.LocalReplicas;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
@@ -109,6 +110,20 @@ public final class ReplicaManager implements LocalReplicas {
 
   public void submitCommand(SiteCommand command) {
     listRunners().forEach(runner -> runner.submitCommand(command));
+  }
+
+  /** U3: returns the partitions whose running replica is below the current format level. */
+  public List<Integer> listUnraisedPartitions() {
+    return IntStream.range(0, supervisors.length())
+        .filter(
+            this::isUnraised)
+        .boxed()
+        .toList();
+  }
+
+  private boolean isUnraised(int partition) {
+    ReplicaRunner runner = findReplica(partition);
+    return runner != null && runner.getFormatLevel().isBelow(FormatLevel.CURRENT);
   }
 
   private List<ReplicaRunner> listRunners() {

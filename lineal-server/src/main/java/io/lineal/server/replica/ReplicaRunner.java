@@ -71,7 +71,7 @@ public final class ReplicaRunner {
   private final HotKeySampler hotKeySampler;
   private final Replica replica;
   private long reportedFailoverCount;
-  private FormatLevel formatLevel = FormatLevel.PREVIOUS;
+  private volatile FormatLevel formatLevel = FormatLevel.PREVIOUS;
 
   /** Opens the store, which blocks, so the caller is not a shard. */
   ReplicaRunner(ReplicaEnvironment environment, int partition) throws IOException {
@@ -136,6 +136,11 @@ public final class ReplicaRunner {
           replica.stop(
               () -> scheduler.schedule(STOP_DELAY.toNanos(), () -> terminateReplica(null)));
         });
+  }
+
+  /** May be called on any thread. */
+  FormatLevel getFormatLevel() {
+    return formatLevel;
   }
 
   public Shard getShard() {
