@@ -23,6 +23,7 @@ final class Cluster {
   final PrefixOperator prefixOperator;
   final SiteChanger siteChanger;
   final TakeoverOperator takeoverOperator;
+  final FormatLevelChecker formatLevelChecker = new FormatLevelChecker();
   final Prober prober = new Prober(this);
 
   /** The nodes of the sites that take part in the cluster. */
@@ -100,6 +101,7 @@ final class Cluster {
             environment,
             configuration.rates(),
             entry -> {
+              formatLevelChecker.checkEntry(entry);
               timelines.recordEntry(site, entry);
               timelines.purgeChecker.checkCompletion(this, site);
             },

@@ -26,6 +26,7 @@ final class MessageObserver {
   void observe(Node source, Node target, byte[] bytes) {
     Message message = MessageCodec.decode(bytes);
     environment.trace("%s -> %s %s", source, target, message);
+    cluster.formatLevelChecker.checkMessage(source, bytes, message);
     switch (message) {
       case Message.Forward forward -> checkForward(target, forward);
       case Message.Handover handover ->

@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.protocol.FormatLevel;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,13 @@ final class Simulation {
   /** B11: imports are by reference, and a site is destroyed as the others return to old disks. */
   private static final boolean LOSES_IMPORTS = Boolean.getBoolean("simulator.losesImports");
 
-  /** One in this many seeds starts at the previous format level. */
+  /** One in this many seeds starts at the previous format level, and half of those raise it. */
   private static final int PREVIOUS_LEVEL_SEED_PERIOD =
       Integer.getInteger("simulator.previousLevelSeedPeriod", 5);
 
   private final Environment environment;
   private final boolean purgesTombstones;
+  private final boolean raisesFormatLevel;
   private final Cluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
@@ -58,6 +60,9 @@ final class Simulation {
     }
     environment.trace("seed %d: %s", seed, configuration);
     cluster = new Cluster(environment, configuration);
+    cluster.formatLevelChecker.setRequiresPreviousLevel(
+        configuration.initialFormatLevel() == FormatLevel.PREVIOUS);
+    raisesFormatLevel = Math.floorMod(seed, 2 * PREVIOUS_LEVEL_SEED_PERIOD) == 0;
     Client client = new Client(cluster);
     workload = new Workload(cluster, client);
     faults = new FaultInjector(cluster);
@@ -101,6 +106,9 @@ final class Simulation {
     }
     if (purgesTombstones) {
       schedulePurgeRaces(durationNanos, losesSites, takesSitesOver);
+    }
+    if (raisesFormatLevel) {
+      environment.loop.schedule(environment.random.nextLong(durationNanos), this::raiseFormatLevel);
     }
     runFaultPhase(durationNanos);
     if (!losesSites
@@ -151,6 +159,9 @@ final class Simulation {
       liveness.checkConvergence();
       feedConsumer.checkContents();
     }
+    if (raisesFormatLevel) {
+      checkFormatLevelSpreads();
+    }
     cluster.replyChecker.checkAllAnswered();
     environment.count(
         Coverage.UNACKNOWLEDGED_WRITE_COMMITTED, cluster.timelines.countUnacknowledgedCommits());
@@ -162,6 +173,33 @@ final class Simulation {
 
   long getEventCount() {
     return environment.loop.getEventCount();
+  }
+
+  /** U3: one site gets the command, during faults. The others must learn the level from it. */
+  private void raiseFormatLevel() {
+    cluster.formatLevelChecker.setRequiresPreviousLevel(false);
+    cluster
+        .selectLeader(cluster.drawSite())
+        .run(replica -> replica.handleCommand(new SiteCommand.RaiseFormatLevel()));
+  }
+
+  /** Repeats the command, as the operator does, if a fault has lost it. */
+  private void checkFormatLevelSpreads() {
+    if (countRaisedSites() == 0) {
+      raiseFormatLevel();
+    }
+    Violation.require(
+        environment.loop.runUntil(
+            () -> countRaisedSites() == cluster.getActiveSites().size(), 30 * SECOND),
+        "format level does not spread",
+        "%d sites have it",
+        countRaisedSites());
+  }
+
+  private long countRaisedSites() {
+    return cluster.getActiveSites().stream()
+        .filter(site -> cluster.timelines.getMembership(site).formatLevel() == FormatLevel.CURRENT)
+        .count();
   }
 
   /** F8: a site that has not heard from all others yet serves nothing while one is cut off. */
