@@ -12,6 +12,7 @@ import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeSettings;
 import io.lineal.security.SecurityLoader;
 import io.lineal.server.QueueAddresses;
+import io.lineal.server.QueueHttpServer;
 import io.lineal.server.StorageNode;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
@@ -71,7 +72,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
     ListenPorts.checkAvailable(node.name(), node.getListenAddresses());
     PrivateFiles.prepareDirectory(node.dataDirectory());
     switch (node) {
-      case StorageNodeConfig _ -> runStorageNode(config, node.name());
+      case StorageNodeConfig storageNode -> runStorageNode(config, storageNode);
       case QueueNodeConfig queueNode -> runQueueNode(config, queueNode);
     }
     return ExitCode.OK;
@@ -87,13 +88,13 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
     return ClusterConfig.read(configFile, insecure).withOverrides(overrides);
   }
 
-  private void runStorageNode(ClusterConfig config, String name)
+  private void runStorageNode(ClusterConfig config, StorageNodeConfig self)
       throws IOException, InterruptedException {
     Machine.detect().checkStorageNodeFits(config.settings(), Runtime.getRuntime().maxMemory());
     if (!shardCpus.isEmpty()) {
-      ShardPinner.start(shardCpus, config.settings().storageThreads());
+      ShardPinner.start(shardCpus, config.getThreadCount(self.id()));
     }
-    StorageNode node = StorageNode.start(config, name);
+    StorageNode node = StorageNode.start(config, self.name());
     ServerLifecycle.closeAtExit(() -> node.drainAndClose(drainDelay), drainDelay);
     node.awaitTermination();
   }
@@ -113,7 +114,13 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
                   config.settings().getMaxFileAge(),
                   security.loadTls(config, self)));
       ServerLifecycle.closeAtExit(node::close, Duration.ZERO);
-      node.awaitTermination();
+      try (QueueHttpServer _ =
+          self.findHttpAddress().isEmpty()
+              ? null
+              : new QueueHttpServer(
+                  config, self, node::findHealth, security.loadSecurity(config, self))) {
+        node.awaitTermination();
+      }
     }
   }
 }

@@ -48,7 +48,7 @@ final class ClusterLauncher {
     boolean changed = !config.equals(existing);
     if (changed && !processes.findProcesses().isEmpty()) {
       throw new IOException(
-          "all nodes must share their settings; run 'lineal cluster stop' before changing them");
+          "the cluster is running; change its settings with 'lineal cluster restart --set'");
     }
     ClusterLauncher launcher = new ClusterLauncher(config, directory, processes);
     List<ProcessSpec> specs = launcher.findStartableProcesses();

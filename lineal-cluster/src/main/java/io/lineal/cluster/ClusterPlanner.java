@@ -103,7 +103,12 @@ final class ClusterPlanner {
     if (options.secure() && config.securityDirectory().isEmpty()) {
       throw new ConfigException("the directory holds a cluster that was created without --secure");
     }
-    ClusterConfig updated = config.withOverrides(options.settings());
+    return changeSettings(config, options.settings());
+  }
+
+  /** Refuses a setting that is fixed once the cluster has data. */
+  static ClusterConfig changeSettings(ClusterConfig config, Map<String, String> settings) {
+    ClusterConfig updated = config.withOverrides(settings);
     checkUnchanged(
         Settings.GENERATION, updated.settings().generation(), config.settings().generation());
     return updated;

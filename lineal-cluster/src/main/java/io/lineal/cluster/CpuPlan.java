@@ -52,7 +52,7 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
     int nodeIndex = site.storageNodes().indexOf(node);
     List<Integer> siteCpus = cpus.subList(countShardCpus(site.id()), countShardCpus(site.id() + 1));
     int firstIndex = nodeIndex * countLeadingShards(site);
-    return IntStream.range(0, config.settings().storageThreads())
+    return IntStream.range(0, config.getThreadCount(node.id()))
         .mapToObj(shard -> siteCpus.get((firstIndex + shard) % siteCpus.size()))
         .toList();
   }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -258,6 +259,21 @@ public final class LocalCluster implements AutoCloseable {
       saveConfig(current.withoutSite(site));
     }
     getWan().reloadConfig();
+  }
+
+  /**
+   * Changes settings in the configuration file, and returns the cluster with them. Each node reads
+   * them at its next start.
+   */
+  public synchronized LocalCluster changeSettings(Map<String, String> settings) throws IOException {
+    try (Closeable _ = directory.acquireLock()) {
+      ClusterConfig current = directory.readConfig();
+      ClusterConfig changed = ClusterPlanner.changeSettings(current, settings);
+      if (!changed.equals(current)) {
+        changed.write(directory.getConfigFile());
+      }
+    }
+    return new LocalCluster(directory, processes, watchdog);
   }
 
   private static void createMissingCertificates(ClusterConfig changed) throws IOException {

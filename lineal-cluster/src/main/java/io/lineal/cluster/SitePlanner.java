@@ -65,7 +65,8 @@ record SitePlanner(
         host,
         index < STANDALONE_PORT_COUNT
             ? firstPort + STANDALONE_PORT_OFFSET + index
-            : StorageNodeConfig.NO_PORT);
+            : StorageNodeConfig.NO_PORT,
+        StorageNodeConfig.DEFAULT_THREAD_COUNT);
   }
 
   QueueNodeConfig createQueueNode(int index) {

@@ -14,7 +14,7 @@ import java.util.List;
 public record Assignment(List<Replica> replicas, int joiningNode, int leavingNode) {
   public static final int NONE = -1;
 
-  /** The shard that owns the replica is {@code threadIndex} modulo {@code storage.threads}. */
+  /** The shard that owns the replica is {@code threadIndex} modulo the node's thread count. */
   public record Replica(int node, int threadIndex) {}
 
   public Assignment {

@@ -150,6 +150,21 @@ public record ClusterConfig(
             () -> createUnknownName("node", nodeName, getNodes().stream().map(NodeConfig::name)));
   }
 
+  /**
+   * Returns the shard threads of the storage node {@code nodeId}. For another node, an outdated
+   * configuration costs its requests a change of threads, and nothing else.
+   */
+  public int getThreadCount(int nodeId) {
+    for (SiteConfig site : sites) {
+      for (StorageNodeConfig node : site.storageNodes()) {
+        if (node.id() == nodeId && node.threadCount() != StorageNodeConfig.DEFAULT_THREAD_COUNT) {
+          return node.threadCount();
+        }
+      }
+    }
+    return settings.storageThreads();
+  }
+
   /** Returns the replicas of {@code partition} at a new site, the preferred leader first. */
   public List<StorageNodeConfig> getReplicas(int site, int partition) {
     return HostSpread.selectReplicas(

@@ -144,6 +144,7 @@ final class ConfigReader {
         "resp_port",
         "resp_port_count",
         "standalone_resp_port",
+        "threads",
         "data_directory");
     int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultNodeId++);
     StorageNodeConfig node =
@@ -163,7 +164,10 @@ final class ConfigReader {
             readListenHost(section),
             section
                 .findValue("standalone_resp_port", createCountParser(Address.MAX_PORT))
-                .orElse(StorageNodeConfig.NO_PORT));
+                .orElse(StorageNodeConfig.NO_PORT),
+            section
+                .findValue("threads", createCountParser(Settings.MAX_THREADS))
+                .orElse(StorageNodeConfig.DEFAULT_THREAD_COUNT));
     return section.createValidated(() -> validator.addNode(node));
   }
 
@@ -177,6 +181,7 @@ final class ConfigReader {
         "quorum_port",
         "election_port",
         "repair_port",
+        "http_port",
         "data_directory");
     QueueNodeConfig node =
         new QueueNodeConfig(
@@ -189,7 +194,10 @@ final class ConfigReader {
             readPort(section, "election_port"),
             readPort(section, "repair_port"),
             section.getValue("data_directory", text -> resolveDirectory(file, text)),
-            readListenHost(section));
+            readListenHost(section),
+            section
+                .findValue("http_port", createCountParser(Address.MAX_PORT))
+                .orElse(StorageNodeConfig.NO_PORT));
     return section.createValidated(() -> validator.addNode(node));
   }
 

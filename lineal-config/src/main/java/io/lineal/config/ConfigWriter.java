@@ -46,6 +46,9 @@ final class ConfigWriter {
       appendValue("resp_port_count", node.respPortCount());
       node.findStandaloneRespAddress()
           .ifPresent(address -> appendValue("standalone_resp_port", address.port()));
+      if (node.threadCount() != StorageNodeConfig.DEFAULT_THREAD_COUNT) {
+        appendValue("threads", node.threadCount());
+      }
     }
     for (QueueNodeConfig node : site.queueNodes()) {
       appendNode("queue_nodes", node);
@@ -54,6 +57,7 @@ final class ConfigWriter {
       appendValue("quorum_port", node.quorumPort());
       appendValue("election_port", node.electionPort());
       appendValue("repair_port", node.repairPort());
+      node.findHttpAddress().ifPresent(address -> appendValue("http_port", address.port()));
     }
   }
 

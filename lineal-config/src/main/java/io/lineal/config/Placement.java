@@ -96,6 +96,15 @@ public record Placement(
   }
 
   /**
+   * Returns the index of the Redis port at which {@code node} is listed for {@code partition}. It
+   * does not depend on a thread count: if two nodes disagreed on the port, a scan could omit the
+   * partition.
+   */
+  public int getRespPortIndex(StorageNodeConfig node, int partition) {
+    return getShard(node, partition, node.respPortCount());
+  }
+
+  /**
    * Refuses {@code node} if a member has its name or its ID, but not both, or if it is new and a
    * member has one of its ports. Members may take over each other's addresses (N5). A node that is
    * a member already passes, whatever another site has added meanwhile.

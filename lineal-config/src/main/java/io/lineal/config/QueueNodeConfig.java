@@ -2,8 +2,14 @@ package io.lineal.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** One queue node: a journal of log entries and a ZooKeeper peer. */
+/**
+ * One queue node: a journal of log entries and a ZooKeeper peer.
+ *
+ * @param httpPort for health probes and metrics, or {@link StorageNodeConfig#NO_PORT}
+ */
 public record QueueNodeConfig(
     int site,
     String name,
@@ -14,7 +20,8 @@ public record QueueNodeConfig(
     int electionPort,
     int repairPort,
     Path dataDirectory,
-    String listenHost)
+    String listenHost,
+    int httpPort)
     implements NodeConfig {
 
   public QueueNodeConfig {
@@ -42,7 +49,8 @@ public record QueueNodeConfig(
         electionPort,
         repairPort,
         dataDirectory,
-        host);
+        host,
+        StorageNodeConfig.NO_PORT);
   }
 
   public Address getBookieAddress() {
@@ -51,6 +59,17 @@ public record QueueNodeConfig(
 
   public Address getZookeeperAddress() {
     return new Address(host, zookeeperPort);
+  }
+
+  public Optional<Address> findHttpAddress() {
+    return httpPort == StorageNodeConfig.NO_PORT
+        ? Optional.empty()
+        : Optional.of(new Address(host, httpPort));
+  }
+
+  @Override
+  public List<Address> getAllAddresses() {
+    return Stream.concat(getAddresses().stream(), findHttpAddress().stream()).toList();
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  * @param respPortCount the number of consecutive Redis ports from {@code respPort}
  * @param standaloneRespPort the Redis port that forwards every key, or {@link #NO_PORT}. Like
  *     {@code listenHost}, it is not part of the placement
+ * @param threadCount its shard threads, or {@link #DEFAULT_THREAD_COUNT}. Nor is this part of the
+ *     placement, so read it with {@link ClusterConfig#getThreadCount}
  */
 public record StorageNodeConfig(
     int id,
@@ -25,10 +27,15 @@ public record StorageNodeConfig(
     int respPortCount,
     Path dataDirectory,
     String listenHost,
-    int standaloneRespPort)
+    int standaloneRespPort,
+    int threadCount)
     implements NodeConfig {
 
   public static final int NO_PORT = 0;
+
+  /** Stands for {@code storage.threads}. */
+  public static final int DEFAULT_THREAD_COUNT = 0;
+
   public static final int MAX_ID = 999_999;
   public static final int MAX_RESP_PORT_COUNT = Settings.MAX_THREADS;
 
@@ -86,7 +93,8 @@ public record StorageNodeConfig(
         respPortCount,
         dataDirectory,
         host,
-        NO_PORT);
+        NO_PORT,
+        DEFAULT_THREAD_COUNT);
   }
 
   public Address getNativeAddress() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
@@ -33,6 +34,7 @@ public final class QueueNode implements AutoCloseable {
       new PauseDetector(System::nanoTime, EmbeddedZooKeeper.QUORUM_TIMEOUT);
   private final Thread mainThread;
   private volatile @Nullable EmbeddedZooKeeper servingZooKeeper;
+  private volatile @Nullable RepairServer startedRepairServer;
 
   private QueueNode(QueueNodeSettings settings) throws IOException {
     this.settings = settings;
@@ -64,6 +66,11 @@ public final class QueueNode implements AutoCloseable {
     try (QueueNodePoller poller = new QueueNodePoller(tls)) {
       return poller.fetchHealth(address, site).filter(QueueNodeHealth::ready).isPresent();
     }
+  }
+
+  /** Returns what this node reports to a poll, or nothing while it opens its journal. */
+  public Optional<QueueNodeHealth> findHealth() {
+    return Optional.ofNullable(startedRepairServer).map(RepairServer::getHealth);
   }
 
   private ServerSocket bindRepairPort() throws IOException {
@@ -108,6 +115,7 @@ public final class QueueNode implements AutoCloseable {
             status,
             this::isServing,
             settings.tls());
+    startedRepairServer = repairServer;
     Thread acceptThread = createThread("queue-repair-server", () -> repairServer.serve(listener));
     // The kernel keeps the port of a closed listener until a blocked accept has returned.
     resources.register(() -> stopThread(acceptThread));

@@ -110,6 +110,10 @@ final class RepairServer {
     }
   }
 
+  QueueNodeHealth getHealth() {
+    return new QueueNodeHealth(ready.getAsBoolean() && !store.isFull(), store.getStatistics());
+  }
+
   private void serveConnection(Socket accepted) {
     try (accepted;
         Socket socket = tls == null ? accepted : tls.wrapServerSocket(accepted)) {
@@ -146,9 +150,7 @@ final class RepairServer {
       throws IOException {
     output.write(identity.getIdentity().encode());
     switch (type) {
-      case HEALTH_REQUEST ->
-          new QueueNodeHealth(ready.getAsBoolean() && !store.isFull(), store.getStatistics())
-              .write(output);
+      case HEALTH_REQUEST -> getHealth().write(output);
       case STATUS_REQUEST -> status.get().write(output);
       case ZOOKEEPER_IMAGE_REQUEST -> catchUp.readHistory().createImage().write(output);
       case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);

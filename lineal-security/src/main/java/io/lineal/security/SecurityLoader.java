@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
-import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -38,7 +37,7 @@ public final class SecurityLoader implements AutoCloseable {
   }
 
   /** Returns null if the cluster has no security. */
-  public @Nullable NodeSecurity loadSecurity(ClusterConfig config, StorageNodeConfig node)
+  public @Nullable NodeSecurity loadSecurity(ClusterConfig config, NodeConfig node)
       throws IOException {
     NodeTls tls = loadTls(config, node);
     if (tls == null) {

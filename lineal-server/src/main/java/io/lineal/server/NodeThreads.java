@@ -18,10 +18,10 @@ import java.util.stream.IntStream;
 record NodeThreads(Shard controlShard, List<Shard> shards) implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
-  static NodeThreads create(Settings settings) {
+  static NodeThreads create(Settings settings, int threadCount) {
     return new NodeThreads(
         new Shard("control", Duration.ZERO),
-        IntStream.range(0, settings.storageThreads())
+        IntStream.range(0, threadCount)
             .mapToObj(index -> new Shard("shard" + index, settings.batchInterval()))
             .toList());
   }

@@ -138,7 +138,8 @@ public final class StorageNode implements AutoCloseable {
                 tls));
     QueueMonitor queueMonitor =
         resources.add(new QueueMonitor(config.getSite(self.site()), queue, tls));
-    NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
+    NodeThreads threads =
+        resources.add(NodeThreads.create(config.settings(), config.getThreadCount(self.id())));
     WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
     NodeRouter router =
         new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
@@ -179,7 +180,7 @@ public final class StorageNode implements AutoCloseable {
       throws IOException {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
-            config.settings().storageThreads(),
+            config.getThreadCount(self.id()),
             new DefaultThreadFactory("http"),
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());

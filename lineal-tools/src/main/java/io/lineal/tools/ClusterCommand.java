@@ -5,6 +5,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,13 +46,20 @@ final class ClusterCommand {
           "Restarts nodes one at a time without failing requests, on the build of this command.")
   void restartNodes(
       @Mixin ClusterDirectoryOption directory,
+      @Option(
+              names = "--set",
+              paramLabel = "KEY=VALUE",
+              description = "Changes a setting in the cluster's file first.")
+          @Nullable Map<String, String> settings,
       @Parameters(paramLabel = "NODE", arity = "0..*", description = "Default: every node.")
           @Nullable List<String> names)
       throws IOException {
-    LocalCluster cluster = directory.attachCluster();
-    ClusterConfig config = cluster.getConfig();
-    for (NodeConfig node :
-        names == null ? config.getNodes() : names.stream().map(config::getNode).toList()) {
+    LocalCluster attached = directory.attachCluster();
+    ClusterConfig config = attached.getConfig();
+    List<NodeConfig> nodes =
+        names == null ? config.getNodes() : names.stream().map(config::getNode).toList();
+    LocalCluster cluster = settings == null ? attached : attached.changeSettings(settings);
+    for (NodeConfig node : nodes) {
       cluster.waitUntilRestartable(node.name(), LocalCluster.START_TIMEOUT);
       cluster.restartNode(node.name());
       cluster.waitUntilRestartable(node.name(), LocalCluster.START_TIMEOUT);

@@ -151,7 +151,8 @@ class ClusterCommandTest {
 
   @Test
   void aFailedStartLeavesNoProcessAndKeepsTheData() throws IOException {
-    runClusterCommand("start", "--set", "storage.threads=3").assertFailure(1, "cluster stop");
+    runClusterCommand("start", "--set", "storage.threads=3")
+        .assertFailure(1, "cluster restart --set");
     cluster.freezeNode("us-west-queue-1");
     runClusterCommand("stop").assertSuccess();
     assertNoProcessRuns();

@@ -2,15 +2,10 @@ package io.lineal.frontend.monitor;
 
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.net.Listener;
-import io.lineal.security.NodeSecurity;
 import io.lineal.status.NodeStatus;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The Prometheus metrics of one storage node. docs/monitoring.md lists them. */
@@ -20,21 +15,9 @@ public final class NodeMetrics {
 
   public NodeMetrics(NodeContext node) {
     this.node = node;
-    this.registry = createRegistry();
-    new JvmMemoryMetrics().bindTo(registry);
-    FunctionCounter.builder(
-            "process.cpu.seconds", ProcessHandle.current(), NodeMetrics::readCpuSeconds)
-        .description("CPU time of the process")
-        .register(registry);
-    new UptimeMetrics().bindTo(registry);
-    NodeSecurity security = node.security();
-    if (security != null) {
-      Gauge.builder(
-              "lineal.certificate.expiry.timestamp.seconds",
-              () -> security.tls().getCertificateExpiry().getEpochSecond())
-          .description("When this node's certificate expires")
-          .register(registry);
-    }
+    this.registry =
+        ProcessMeters.createRegistry(
+            node.getSiteName(node.self().site()), node.self().name(), node.security());
   }
 
   public RequestTimers createRequestTimers(String protocol) {
@@ -64,10 +47,6 @@ public final class NodeMetrics {
     String text = snapshot.scrape() + registry.scrape() + node.view().getLatencies().scrape();
     snapshot.close();
     return text;
-  }
-
-  private static double readCpuSeconds(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
   }
 
   private PrometheusMeterRegistry createRegistry() {

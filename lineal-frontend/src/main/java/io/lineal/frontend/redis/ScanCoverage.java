@@ -69,9 +69,7 @@ public final class ScanCoverage {
       if (preferredId == selfId
           || (leaderId == selfId && settledPartitions.contains(partition))
           || node.view().hasRestarted()) {
-        int threadCount = node.config().settings().storageThreads();
-        int portIndex =
-            node.self().getRespPortIndex(placement.getShard(node.self(), partition, threadCount));
+        int portIndex = placement.getRespPortIndex(node.self(), partition);
         claims.add(new Claim(partition, new Endpoint(node.self(), portIndex).getId()));
       }
     }

@@ -93,7 +93,6 @@ final class SlotMap {
         leader != null && leaderId != self.node().id() && node.view().isReachable(leaderId)
             ? leader
             : self.node();
-    int shard = placement.getShard(owner, partition, node.config().settings().storageThreads());
-    return new Endpoint(owner, owner.getRespPortIndex(shard));
+    return new Endpoint(owner, placement.getRespPortIndex(owner, partition));
   }
 }

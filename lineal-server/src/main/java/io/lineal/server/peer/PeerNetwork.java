@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Knows how to reach the other storage nodes. Thread-safe. */
@@ -52,7 +53,6 @@ public final class PeerNetwork {
     void handleProcessExit(int node);
   }
 
-  private final ClusterConfig config;
   private final NodeIdentity identity;
   private final String siteName;
   private final @Nullable NodeTls tls;
@@ -66,6 +66,11 @@ public final class PeerNetwork {
   /** By site, the last greeting on a connection that this node has opened. */
   private final Map<Integer, Greeting> dialedGreetings = new ConcurrentHashMap<>();
 
+  /** By node ID. It caches {@code threadCountLookup}, because each message needs one. */
+  private final Map<Integer, Integer> threadCounts = new ConcurrentHashMap<>();
+
+  private final Function<Integer, Integer> threadCountLookup;
+
   private volatile long queueId;
 
   public PeerNetwork(
@@ -74,7 +79,7 @@ public final class PeerNetwork {
       @Nullable NodeTls tls,
       HostResolver resolver,
       Receiver receiver) {
-    this.config = config;
+    this.threadCountLookup = config::getThreadCount;
     this.identity = identity;
     this.siteName = config.getSite(identity.site()).name();
     this.peerIds = new PeerIds(identity.site());
@@ -129,7 +134,9 @@ public final class PeerNetwork {
   int getTargetShard(StorageNodeConfig node, int partition) {
     return partition == PeerFrame.NODE
         ? HelloFrame.CONTROL_SHARD
-        : receiver.getPlacement().getShard(node, partition, config.settings().storageThreads());
+        : receiver
+            .getPlacement()
+            .getShard(node, partition, threadCounts.computeIfAbsent(node.id(), threadCountLookup));
   }
 
   boolean isLocal(StorageNodeConfig node) {

@@ -29,7 +29,7 @@ final class LoadModel {
 
   private record Shard(int node, int index) {}
 
-  private final int threadCount;
+  private final ClusterConfig config;
   private final double margin;
   private final double meanTraffic;
   private final Map<List<Integer>, Integer> partitionCountByFailover = new HashMap<>();
@@ -48,7 +48,7 @@ final class LoadModel {
       ClusterConfig config) {
     margin = isStable ? STABLE_MARGIN : MARGIN;
     meanTraffic = (double) nodeCount / assignments.size();
-    threadCount = config.settings().storageThreads();
+    this.config = config;
     List<PartitionLoad> all =
         IntStream.range(0, assignments.size())
             .mapToObj(
@@ -119,7 +119,7 @@ final class LoadModel {
     return new Shard(
         node,
         assignment.replicas().get(assignment.listNodes().indexOf(node)).threadIndex()
-            % threadCount);
+            % config.getThreadCount(node));
   }
 
   private double computeGain(

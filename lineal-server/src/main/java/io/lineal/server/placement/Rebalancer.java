@@ -216,7 +216,7 @@ final class Rebalancer {
 
   /** Returns the thread of {@code node} with the fewest replicas in that role, then in all. */
   private int selectThread(int node, boolean isLeader) {
-    int threadCount = config.settings().storageThreads();
+    int threadCount = config.getThreadCount(node);
     int[] costs = new int[threadCount];
     for (Assignment assignment : assignments) {
       for (Assignment.Replica replica : assignment.replicas()) {

@@ -150,7 +150,7 @@ public final class SiteMonitor {
    */
   public boolean isShardStalled(int partition) {
     return stalledShards.contains(
-        view.placement().getShard(self, partition, config.settings().storageThreads()));
+        view.placement().getShard(self, partition, config.getThreadCount(self.id())));
   }
 
   public void removeLocalState(int partition) {

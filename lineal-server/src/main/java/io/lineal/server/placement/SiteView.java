@@ -58,7 +58,7 @@ public record SiteView(
             placement.getShard(
                 requireNonNull(placement.findNode(site, node)),
                 partition,
-                config.settings().storageThreads());
+                config.getThreadCount(node));
         replicas.add(
             new Topology.Replica(node, shard, node == leader, state.epoch(), state.readable()));
       }

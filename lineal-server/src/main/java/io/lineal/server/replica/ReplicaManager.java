@@ -114,11 +114,7 @@ public final class ReplicaManager implements LocalReplicas {
 
   /** U3: returns the partitions whose running replica is below the current format level. */
   public List<Integer> listUnraisedPartitions() {
-    return IntStream.range(0, supervisors.length())
-        .filter(
-            this::isUnraised)
-        .boxed()
-        .toList();
+    return IntStream.range(0, supervisors.length()).filter(this::isUnraised).boxed().toList();
   }
 
   private boolean isUnraised(int partition) {
