@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** U3: reports the builds of all nodes of all sites, and raises the cluster's format level. */
 public final class UpgradeAdmin implements AutoCloseable {
+  private static final int MAX_NAMED_OBSTACLE_COUNT = 2;
+
   private final ClusterConfig config;
   private final SiteConnections connections;
 
@@ -73,17 +75,18 @@ public final class UpgradeAdmin implements AutoCloseable {
         report -> summarizeStep(state, report.listObstacles(state)),
         onProgress,
         report -> report.listObstacles(state).isEmpty(),
-        _ -> "repeat the command");
+        _ -> "see 'lineal upgrade status', and repeat the command");
   }
 
   private static String summarizeStep(State state, List<String> obstacles) {
     String step = state == State.MARKED ? "marking the directories: " : "raising the level: ";
+    if (obstacles.isEmpty()) {
+      return step + "done";
+    }
     return step
-        + switch (obstacles.size()) {
-          case 0 -> "done";
-          case 1 -> obstacles.getFirst();
-          default -> obstacles.getFirst() + ", and " + (obstacles.size() - 1) + " more";
-        };
+        + (obstacles.size() > MAX_NAMED_OBSTACLE_COUNT
+            ? "waiting for the nodes"
+            : String.join("; ", obstacles));
   }
 
   private UpgradeReport runEverywhere(UpgradeCommand command) throws IOException {

@@ -134,6 +134,9 @@ public final class CheckRun implements AutoCloseable {
       CheckOptions options)
       throws IOException, InterruptedException {
     try (CheckRun run = new CheckRun(cluster.getConfig(), options)) {
+      if (builds != null) {
+        run.recorder.setPreviousReleaseTest(node -> !builds.isUpgraded(node));
+      }
       if (scenario.hasBoundedOutage()) {
         run.outageProbes = new OutageProbes(run.endpoints, run.recorder, run.runId);
         run.runStep(run.outageProbes::createRecords);

@@ -27,7 +27,7 @@ public final class NodeBuilds implements ProcessEnvironment {
     }
   }
 
-  boolean isUpgraded(String node) {
+  public boolean isUpgraded(String node) {
     return upgradedNodes.contains(node);
   }
 

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** Collects the calls of a run, on the clock of its faults. It is thread-safe. */
 public final class Recorder {
@@ -27,8 +28,15 @@ public final class Recorder {
   private final Queue<LostRange> lostRanges = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
 
+  private volatile Predicate<String> runsPreviousRelease = _ -> false;
+
   public Recorder(FaultLog log) {
     this.log = log;
+  }
+
+  /** {@code test} takes the name of a node. */
+  public void setPreviousReleaseTest(Predicate<String> test) {
+    runsPreviousRelease = test;
   }
 
   public long getElapsedNanos() {
@@ -73,7 +81,7 @@ public final class Recorder {
   Call sendUnrecorded(Endpoint endpoint, Request request, Endpoint.Cookie cookie)
       throws InterruptedException {
     long id = createId();
-    Request recorded = applyToken(request, cookie.parseToken());
+    Request recorded = applyToken(endpoint, request, cookie.parseToken());
     long startNanos = getElapsedNanos();
     Response response = endpoint.sendRequest(id, request, cookie);
     return new Call(
@@ -103,7 +111,9 @@ public final class Recorder {
       throws InterruptedException {
     SessionToken token = cookie.parseToken();
     List<Request> reads =
-        keys.stream().map(key -> applyToken(Request.createRead(key, level, 0), token)).toList();
+        keys.stream()
+            .map(key -> applyToken(endpoint, Request.createRead(key, level, 0), token))
+            .toList();
     long firstId = lastId.getAndAdd(keys.size()) + 1;
     long startNanos = getElapsedNanos();
     addBatch(
@@ -161,7 +171,19 @@ public final class Recorder {
     }
   }
 
-  private static Request applyToken(Request request, SessionToken token) {
-    return request.withListedVersion(token.getVersion(Key.of(request.key())));
+  /**
+   * The HTTP port of 0.2.1 reads a key that the token lists at MONOTONIC, unless a level is named.
+   */
+  private Request applyToken(Endpoint endpoint, Request request, SessionToken token) {
+    long listedVersion = token.getVersion(Key.of(request.key()));
+    Request applied = request.withListedVersion(listedVersion);
+    boolean isLowered =
+        listedVersion > 0
+            && request.level() == Request.Level.DEFAULT
+            && endpoint.getTarget().protocol() == Call.Protocol.HTTP
+            && runsPreviousRelease.test(endpoint.getTarget().node());
+    return isLowered
+        ? Request.createRead(request.key(), Request.Level.MONOTONIC, applied.minVersion())
+        : applied;
   }
 }
