@@ -69,6 +69,7 @@ final class CachedStore implements PartitionStore {
   private final long minCacheBytes;
   private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
+  private final List<Key> uncachedKeys = new ArrayList<>();
   private Consumer<Key> damageListener = _ -> {};
   private volatile @Nullable CompletableFuture<?> filesClosed;
   private long memoryBytes;
@@ -149,6 +150,15 @@ final class CachedStore implements PartitionStore {
   public void prefetch(List<Key> keys) {
     checkOpen();
     cache.prefetch(keys);
+    if (keys.size() > 1 && !isFullyCached()) {
+      uncachedKeys.clear();
+      for (Key key : keys) {
+        if (cache.find(key) == RecordCache.NONE) {
+          uncachedKeys.add(key);
+        }
+      }
+      log.prefetch(uncachedKeys);
+    }
   }
 
   @Override

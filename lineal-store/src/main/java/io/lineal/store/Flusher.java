@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.protocol.Key;
 import io.lineal.store.cache.DirtySet;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreTasks;
@@ -17,7 +18,8 @@ final class Flusher {
   /** About 0.2 ms of the owner thread. */
   private static final int STEP_BYTES = 128 << 10;
 
-  private static final int MIN_COUNTED_CELL_BYTES = 1 << 10;
+  private static final int MIN_COUNTED_CELL_BYTES = 2 << 10;
+  private static final int BATCH_CELL_COUNT = 16;
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final RecordCache cache;
@@ -30,7 +32,10 @@ final class Flusher {
   /** The flushes that have unwritten cells, in the order of their groups. */
   private final List<Flush> flushes = new ArrayList<>();
 
+  private final long[] cells = new long[BATCH_CELL_COUNT];
+  private final List<Key> keys = new ArrayList<>();
   private int committingCount;
+  private int stepBytes;
   private long stepNanos;
   private int stepCellCount;
 
@@ -93,18 +98,38 @@ final class Flusher {
   private void writeOldestCells() {
     stepNanos = tasks.getNanos();
     stepCellCount = 0;
-    for (int stepBytes = 0; stepBytes < STEP_BYTES && countDirtyCells(0) > 0; stepCellCount++) {
-      stepBytes += Math.max(writeOldestCell(), MIN_COUNTED_CELL_BYTES);
+    stepBytes = 0;
+    while (stepBytes < STEP_BYTES && countDirtyCells(0) > 0) {
+      if (dirtyRecords.getGroupSize(0) > 0) {
+        writeOldestRecords();
+      } else {
+        writeOldestDeltas();
+      }
     }
   }
 
-  /** Returns the length of the record or delta. */
-  private int writeOldestCell() {
-    if (dirtyRecords.getGroupSize(0) == 0) {
-      return log.appendDelta(log.getDeltas().getCells().getCell(dirtyDeltas.findOldestId()));
+  private void writeOldestRecords() {
+    int count = cache.listOldestDirtyCells(cells);
+    keys.clear();
+    for (int index = 0; index < count; index++) {
+      keys.add(cache.getKey(cells[index]));
     }
-    long cell = cache.getCell(dirtyRecords.findOldestId());
-    return writeBack.writeChanges(cache.getKey(cell), cell);
+    log.prefetch(keys);
+    for (int index = 0; index < count && stepBytes < STEP_BYTES; index++) {
+      countCell(writeBack.writeChanges(keys.get(index), cells[index]));
+    }
+  }
+
+  private void writeOldestDeltas() {
+    int count = log.getDeltas().getCells().listOldestDirtyCells(cells);
+    for (int index = 0; index < count && stepBytes < STEP_BYTES; index++) {
+      countCell(log.appendDelta(cells[index]));
+    }
+  }
+
+  private void countCell(int length) {
+    stepBytes += Math.max(length, MIN_COUNTED_CELL_BYTES);
+    stepCellCount++;
   }
 
   private void commitWrittenFlushes() {

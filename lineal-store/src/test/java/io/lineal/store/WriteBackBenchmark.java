@@ -140,12 +140,12 @@ final class WriteBackBenchmark {
       keys.add(createKey(index));
       changes.add(createRecord(index, random.nextInt(14) == 0 ? -1 : 1 << first | 1 << second));
     }
-    long startNanos = System.nanoTime();
+    long startNanos = getCpuNanos();
     machine.store.prefetch(keys);
     for (int index = 0; index < BATCH_SIZE; index++) {
       applyChange(keys.get(index), changes.get(index));
     }
-    applyNanos += System.nanoTime() - startNanos;
+    applyNanos += getCpuNanos() - startNanos;
   }
 
   private void applyChange(Key key, byte[] change) {

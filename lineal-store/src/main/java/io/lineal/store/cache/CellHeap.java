@@ -48,8 +48,10 @@ final class CellHeap {
   private static final int HEADER_BYTES = 24;
   private static final int MAX_FREQUENCY = 3;
 
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCH_BYTES = 4 * CACHE_LINE_BYTES;
+  /**
+   * Loading more gains nothing: a copy is then limited by the bandwidth (journal/cache-layout.md).
+   */
+  private static final int PREFETCH_BYTES = 256;
 
   private final PagedBuffer[] buffers = new PagedBuffer[SizeClasses.COUNT];
   private final int[] cellCounts = new int[SizeClasses.COUNT];
@@ -157,16 +159,10 @@ final class CellHeap {
     }
   }
 
-  /** Reads one byte of each cache line that holds a typical key, record header and directory. */
+  /** Loads a typical key, record header and directory. See {@link PagedBuffer#loadCacheLines}. */
   int loadCellStart(long cell) {
-    PagedBuffer buffer = getBuffer(cell);
-    long start = getOffset(cell);
-    int length = Math.min(getCellBytes(cell), PREFETCH_BYTES);
-    int sum = 0;
-    for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
-      sum += ALL.get(JAVA_BYTE, buffer.getAddress(start + offset));
-    }
-    return sum;
+    return getBuffer(cell)
+        .loadCacheLines(getOffset(cell), Math.min(getCellBytes(cell), PREFETCH_BYTES));
   }
 
   boolean isDirty(long cell) {

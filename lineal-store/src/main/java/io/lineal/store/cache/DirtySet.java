@@ -1,7 +1,7 @@
 package io.lineal.store.cache;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,18 +12,40 @@ public final class DirtySet {
   private final List<Group> closedGroups = new ArrayList<>();
   private Group openGroup = new Group();
 
+  /** A {@code BitSet} would search all its words whenever its only ID is removed. */
   private static final class Group {
-    private final BitSet ids = new BitSet();
+    private long[] words = {};
     private int size;
     private int minId;
 
+    void add(int id) {
+      int index = id / Long.SIZE;
+      if (index >= words.length) {
+        words = Arrays.copyOf(words, index + index / 2 + 1);
+      }
+      words[index] |= 1L << id;
+      size++;
+      minId = Math.min(minId, id);
+    }
+
     boolean tryRemove(int id) {
-      boolean isMember = ids.get(id);
+      int index = id / Long.SIZE;
+      boolean isMember = index < words.length && (words[index] & (1L << id)) != 0;
       if (isMember) {
-        ids.clear(id);
+        words[index] &= ~(1L << id);
         size--;
       }
       return isMember;
+    }
+
+    /** Returns the lowest ID from {@code firstId} on, which must exist. */
+    int findId(int firstId) {
+      int index = firstId / Long.SIZE;
+      long word = words[index] & (-1L << firstId);
+      while (word == 0) {
+        word = words[++index];
+      }
+      return index * Long.SIZE + Long.numberOfTrailingZeros(word);
     }
   }
 
@@ -41,8 +63,13 @@ public final class DirtySet {
   /** Returns the lowest ID of the oldest closed group, which must not be empty. */
   public int findOldestId() {
     Group oldest = closedGroups.getFirst();
-    oldest.minId = oldest.ids.nextSetBit(oldest.minId);
+    oldest.minId = oldest.findId(oldest.minId);
     return oldest.minId;
+  }
+
+  /** Returns the oldest closed group's next ID after {@code id}, which must exist. */
+  int findOldestIdAfter(int id) {
+    return closedGroups.getFirst().findId(id + 1);
   }
 
   /** Removes the oldest closed group, which must be empty. */
@@ -52,26 +79,26 @@ public final class DirtySet {
 
   /** Adds an ID that the set does not contain. */
   void add(int id) {
-    openGroup.ids.set(id);
-    openGroup.size++;
+    openGroup.add(id);
   }
 
   /** Replaces an ID that the set contains by one that it does not, in the same group. */
   void replace(int oldId, int newId) {
-    Group group =
-        closedGroups.stream().filter(closed -> closed.ids.get(oldId)).findAny().orElse(openGroup);
-    group.ids.clear(oldId);
-    group.ids.set(newId);
-    group.minId = Math.min(group.minId, newId);
+    removeFromGroup(oldId).add(newId);
   }
 
   /** Removes an ID that the set contains. */
   void remove(int id) {
-    for (Group group : closedGroups) {
-      if (group.tryRemove(id)) {
-        return;
+    removeFromGroup(id);
+  }
+
+  private Group removeFromGroup(int id) {
+    for (int index = 0; index < closedGroups.size(); index++) {
+      if (closedGroups.get(index).tryRemove(id)) {
+        return closedGroups.get(index);
       }
     }
     openGroup.tryRemove(id);
+    return openGroup;
   }
 }

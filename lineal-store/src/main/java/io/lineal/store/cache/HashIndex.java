@@ -65,8 +65,8 @@ final class HashIndex {
   }
 
   /**
-   * Loads the buckets of the keys, then the starts of their cells. Java has no prefetch
-   * instruction, but the CPU overlaps the independent loads of a short loop.
+   * Loads the buckets of the keys, then the starts of their cells. The CPU overlaps the independent
+   * loads of each short loop.
    */
   void prefetch(long[] keyHashes, int keyCount, CellHeap heap) {
     int count = Math.min(keyCount, prefetchedEntries.length);

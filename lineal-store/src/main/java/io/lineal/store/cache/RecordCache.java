@@ -74,6 +74,21 @@ public final class RecordCache {
     index.prefetch(keyHashes, count, heap);
   }
 
+  /**
+   * Fills {@code cells} from the oldest group of dirty ones, loads them, and returns their count.
+   */
+  public int listOldestDirtyCells(long[] cells) {
+    int count = Math.min(cells.length, dirtySet.getGroupSize(0));
+    for (int cellIndex = 0, id = 0; cellIndex < count; cellIndex++) {
+      id = cellIndex == 0 ? dirtySet.findOldestId() : dirtySet.findOldestIdAfter(id);
+      cells[cellIndex] = entries.getCell(id);
+    }
+    for (int cellIndex = 0; cellIndex < count; cellIndex++) {
+      prefetchHashes[cellIndex] = heap.loadCellStart(cells[cellIndex]);
+    }
+    return count;
+  }
+
   /** Puts the record at the position of {@code target}, and advances that. */
   public void copyValue(long cell, ByteBuffer target) {
     heap.copyValue(cell, target);

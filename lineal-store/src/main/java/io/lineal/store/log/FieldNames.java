@@ -24,9 +24,12 @@ final class FieldNames {
   private final List<byte[]> names = new ArrayList<>();
 
   /** In the order of fields in a record. */
-  private final List<Name> sortedNames = new ArrayList<>();
+  private final byte[][] sortedNames = new byte[MAX_COUNT][];
 
-  private record Name(byte[] bytes, long bit) {}
+  private final long[] sortedBits = new long[MAX_COUNT];
+
+  /** The first 8 bytes of each name, as a number that sorts like them. */
+  private final long[] sortedPrefixes = new long[MAX_COUNT];
 
   List<byte[]> getNames() {
     return names;
@@ -34,13 +37,16 @@ final class FieldNames {
 
   /** Returns the name's index in {@link #sortedNames}. */
   int addName(byte[] name) {
-    int index = 0;
-    while (index < sortedNames.size()
-        && Arrays.compareUnsigned(sortedNames.get(index).bytes(), name) < 0) {
-      index++;
+    int index = names.size();
+    for (; index > 0 && Arrays.compareUnsigned(sortedNames[index - 1], name) > 0; index--) {
+      sortedNames[index] = sortedNames[index - 1];
+      sortedBits[index] = sortedBits[index - 1];
+      sortedPrefixes[index] = sortedPrefixes[index - 1];
     }
     names.add(name);
-    sortedNames.add(index, new Name(name, 1L << names.size()));
+    sortedNames[index] = name;
+    sortedBits[index] = 1L << names.size();
+    sortedPrefixes[index] = getPrefix(name, 0, name.length);
     return index;
   }
 
@@ -51,14 +57,15 @@ final class FieldNames {
     FieldCursor field = new FieldCursor(record, offset + HEADER_BYTES);
     while (result != UNKNOWN && field.next()) {
       int order = -1;
-      while (index < sortedNames.size() && (order = compareName(field, index)) > 0) {
+      long prefix = getPrefix(field.getArray(), field.getNameOffset(), field.getNameLength());
+      while (index < names.size() && (order = compareName(field, prefix, index)) > 0) {
         index++;
       }
       if (field.isRemoval()) {
-        result &= order == 0 ? ~sortedNames.get(index).bit() : -1;
+        result &= order == 0 ? ~sortedBits[index] : -1;
       } else if (order == 0 || names.size() < MAX_COUNT) {
         index = order == 0 ? index : addName(field.copyName());
-        result |= sortedNames.get(index).bit();
+        result |= sortedBits[index++];
       } else {
         result = UNKNOWN;
       }
@@ -70,22 +77,32 @@ final class FieldNames {
   byte[] createOutline(long mask) {
     int fieldCount = Long.bitCount(mask) - 1;
     int nameBytes = 0;
-    for (Name name : sortedNames) {
-      nameBytes += (mask & name.bit()) == 0 ? 0 : name.bytes().length;
+    for (int index = 0; index < names.size(); index++) {
+      nameBytes += (mask & sortedBits[index]) == 0 ? 0 : sortedNames[index].length;
     }
     byte[] record =
         new byte[HEADER_BYTES + (int) FieldsWriter.computeLength(fieldCount, nameBytes)];
     FieldsWriter writer = new FieldsWriter(record, HEADER_BYTES, fieldCount, nameBytes);
-    for (Name name : sortedNames) {
-      if ((mask & name.bit()) != 0) {
-        writer.add(name.bytes(), Bytes.EMPTY);
+    for (int index = 0; index < names.size(); index++) {
+      if ((mask & sortedBits[index]) != 0) {
+        writer.add(sortedNames[index], Bytes.EMPTY);
       }
     }
     return record;
   }
 
-  private int compareName(FieldCursor field, int index) {
-    byte[] name = sortedNames.get(index).bytes();
-    return field.compareName(name, 0, name.length);
+  private int compareName(FieldCursor field, long prefix, int index) {
+    if (prefix != sortedPrefixes[index]) {
+      return prefix < sortedPrefixes[index] ? -1 : 1;
+    }
+    byte[] name = sortedNames[index];
+    return name.length <= Long.BYTES
+        ? field.getNameLength() - name.length
+        : field.compareName(name, 0, name.length);
+  }
+
+  private static long getPrefix(byte[] bytes, int offset, int length) {
+    long word = Bytes.getPartialLong(bytes, offset, Math.min(length, Long.BYTES));
+    return Long.reverseBytes(word) + Long.MIN_VALUE;
   }
 }

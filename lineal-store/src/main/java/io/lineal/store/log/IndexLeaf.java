@@ -84,7 +84,11 @@ final class IndexLeaf {
       if (shared == matched) {
         int suffix = entry + ENTRY_HEADER_BYTES;
         int suffixEnd = suffix + getSuffixLength(bytes, entry);
-        int index = Arrays.mismatch(bytes, suffix, suffixEnd, key, matched, keyLength);
+        // Most differ in the first byte, for which a library call is slow.
+        int index =
+            suffix < suffixEnd && matched < keyLength && bytes[suffix] != key[matched]
+                ? 0
+                : Arrays.mismatch(bytes, suffix, suffixEnd, key, matched, keyLength);
         found = index < 0;
         sharedWithNext = Math.min(matched + index, MAX_SHARED_BYTES);
         if (found

@@ -3,6 +3,7 @@ package io.lineal.store.log;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.store.memory.PagePool;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public final class KeyIndex {
 
   public @Nullable IndexEntry find(Key key) {
     return selectList(key).find(key);
+  }
+
+  /** Makes the following lookups of {@code keys} faster, if they are short. */
+  public void prefetch(List<Key> keys) {
+    shortKeys.prefetch(keys);
   }
 
   /** Returns the entry that was replaced, if any. */

@@ -43,10 +43,7 @@ final class LeafDirectory {
     writePrefix(key, 0, keyLength, targetPrefix, 0);
     for (int high = elementCounts[slot]; low < high; ) {
       int middle = (low + high) >>> 1;
-      int offset = middle * ELEMENT_BYTES;
-      int order =
-          Arrays.compareUnsigned(
-              elements, offset, offset + PREFIX_BYTES, targetPrefix, 0, PREFIX_BYTES);
+      int order = comparePrefix(elements, middle * ELEMENT_BYTES);
       if (order > 0
           || (order == 0 && isLeafAfterKey.test(getNumber(createPosition(slot, middle))))) {
         high = middle;
@@ -56,6 +53,12 @@ final class LeafDirectory {
     }
     long position = getPrevious(createPosition(slot, low));
     return position == NONE ? createPosition(usedSlots.nextSetBit(0), 0) : position;
+  }
+
+  /** Loads the element at which a search of {@code slot} starts, and returns some of its bits. */
+  int loadMiddleElement(int slot) {
+    int count = elementCounts[slot];
+    return count == 0 ? 0 : elementsBySlot[slot][count / 2 * ELEMENT_BYTES];
   }
 
   /** Returns {@link #NONE} for the last leaf. */
@@ -125,6 +128,19 @@ final class LeafDirectory {
     }
     int slot = usedSlots.previousSetBit(getSlot(position) - 1);
     return slot < 0 ? NONE : createPosition(slot, elementCounts[slot] - 1);
+  }
+
+  /** Compares with {@link #targetPrefix} in words, of which the last overlaps the one before. */
+  private int comparePrefix(byte[] elements, int offset) {
+    for (int start = 0; start < PREFIX_BYTES; start += Long.BYTES) {
+      int index = Math.min(start, PREFIX_BYTES - Long.BYTES);
+      long word = Long.reverseBytes(Bytes.getLong(elements, offset + index));
+      long targetWord = Long.reverseBytes(Bytes.getLong(targetPrefix, index));
+      if (word != targetWord) {
+        return Long.compareUnsigned(word, targetWord);
+      }
+    }
+    return 0;
   }
 
   /** Keeps an eighth spare, so that most additions allocate nothing. */

@@ -9,12 +9,14 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.store.memory.PagePool;
 import io.lineal.store.memory.PagedBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A sorted map of keys, in off-heap leaves of one size. Each key follows its big-endian slot. */
 final class LeafList {
   private static final int FIRST_KEY = FIRST_ENTRY + ENTRY_HEADER_BYTES;
+  private static final int MAX_PREFETCH_KEY_COUNT = 256;
   private static final int MIN_ASCENDING_LEAF_COUNT = 8;
 
   private final int leafBytes;
@@ -25,6 +27,7 @@ final class LeafList {
   private final byte[] probe = new byte[ENTRY_HEADER_BYTES + IndexLeaf.MAX_KEY_BYTES];
   private final LeafDirectory directory = new LeafDirectory();
   private final IntPredicate isLeafAfterTarget = this::isAfterTarget;
+  private final int[] prefetchedSlots = new int[MAX_PREFETCH_KEY_COUNT];
   private int leafCount;
   private int targetLength;
 
@@ -53,6 +56,18 @@ final class LeafList {
       foundKey = key;
     }
     return foundKey == null ? null : leaf.getValue();
+  }
+
+  /** Loads the directory's part for each key. Loading the leaves too gains nothing. */
+  void prefetch(List<Key> keys) {
+    int count = Math.min(keys.size(), prefetchedSlots.length);
+    for (int index = 0; index < count; index++) {
+      prefetchedSlots[index] = keys.get(index).getSlot();
+    }
+    for (int index = 0; index < count; index++) {
+      // The result is stored only so that the compiler keeps the loads.
+      prefetchedSlots[index] = directory.loadMiddleElement(prefetchedSlots[index]);
+    }
   }
 
   @Nullable IndexEntry put(Key key, IndexEntry entry) {

@@ -6,6 +6,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.memory.PagePool;
+import java.util.List;
 
 /** Which entries of the log are current: the key index, the deltas, and each segment's counts. */
 final class LogContents {
@@ -24,6 +25,11 @@ final class LogContents {
     index = new KeyIndex(pool);
     deltas = new DeltaTable(pool);
     expiries = new ExpiryTable(pool);
+  }
+
+  void prefetch(List<Key> keys) {
+    index.prefetch(keys);
+    deltas.getCells().prefetch(keys);
   }
 
   /** Makes a record or a removal the key's current entry. */

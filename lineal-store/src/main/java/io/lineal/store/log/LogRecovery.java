@@ -4,6 +4,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.disk.StoreDirectory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Reads the manifest and the summaries of a store that is being opened. All methods block. */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+  private static final int BATCH_ITEM_COUNT = 64;
   private static final int MAX_READ_BYTES = 192 << 10;
 
   private final StoreDirectory directory;
@@ -64,14 +66,22 @@ final class LogRecovery {
             "the summary and a record of " + getPath(segment) + " are both damaged", null);
       }
     }
-    for (Summary.Reader reader = summary.createReader(segment); reader.hasNext(); ) {
-      Summary.Item item = reader.next();
-      if (item.isDelta()) {
-        contents.recoverDelta(item.key(), item.entry());
-      } else {
-        contents.addEntry(item.key(), item.entry());
-        contents.expiries.put(item.key(), item.expiryMillis(), item.entry().getMasterSite());
+    List<Summary.Item> items = new ArrayList<>();
+    for (Summary.Reader reader = summary.createReader(segment); reader.hasNext(); items.clear()) {
+      while (items.size() < BATCH_ITEM_COUNT && reader.hasNext()) {
+        items.add(reader.next());
       }
+      contents.prefetch(items.stream().map(Summary.Item::key).toList());
+      items.forEach(item -> addItem(item, contents));
+    }
+  }
+
+  private static void addItem(Summary.Item item, LogContents contents) {
+    if (item.isDelta()) {
+      contents.recoverDelta(item.key(), item.entry());
+    } else {
+      contents.addEntry(item.key(), item.entry());
+      contents.expiries.put(item.key(), item.expiryMillis(), item.entry().getMasterSite());
     }
   }
 

@@ -145,6 +145,11 @@ public final class RecordLog {
     return index;
   }
 
+  /** Makes the following lookups of the index entries and deltas of {@code keys} faster. */
+  public void prefetch(List<Key> keys) {
+    contents.prefetch(keys);
+  }
+
   public ExpiryTable getExpiries() {
     return contents.expiries;
   }

@@ -113,7 +113,7 @@ final class SegmentWalk {
           if (length < requestedLength && items.size() > 1) {
             readItemsSingly(segment, items.iterator(), onVisited);
           } else {
-            log.getDeltas().getCells().prefetch(items.stream().map(Summary.Item::key).toList());
+            log.prefetch(items.stream().map(Summary.Item::key).toList());
             items.forEach(item -> visitItem(segment, item, bytes, start, length));
             onVisited.run();
           }
@@ -150,14 +150,18 @@ final class SegmentWalk {
   private List<Summary.Item> takeItems(Summary.Reader items) {
     List<Summary.Item> taken = new ArrayList<>();
     List<Key> keys = new ArrayList<>();
+    List<Key> deltaKeys = new ArrayList<>();
     int endOffset = items.getEntryOffset() + MAX_READ_BYTES;
     while (taken.size() < MAX_STEP_ITEM_COUNT
         && items.hasNext()
         && items.getEntryOffset() < endOffset) {
       taken.add(items.next());
-      keys.add(taken.getLast().key());
+      (taken.getLast().isDelta() ? deltaKeys : keys).add(taken.getLast().key());
     }
+    log.getDeltas().getCells().prefetch(deltaKeys);
     cache.prefetch(keys);
+    keys.removeIf(key -> !cache.isCached(key));
+    log.prefetch(keys);
     return taken;
   }
 

@@ -3,6 +3,7 @@ package io.lineal.store.memory;
 import static io.lineal.store.memory.NativeMemory.ALL;
 import static io.lineal.store.memory.PagePool.PAGE_BYTES;
 import static io.lineal.store.memory.PagePool.PAGE_SHIFT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
@@ -13,6 +14,8 @@ import java.util.Arrays;
 public final class PagedBuffer {
   /** Prevents a size that oscillates around a page boundary from locking the pool each time. */
   private static final int SHRINK_SLACK_BYTES = PAGE_BYTES / 4;
+
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final PagePool pool;
   private long[] pages = new long[0];
@@ -81,6 +84,21 @@ public final class PagedBuffer {
       NativeMemory.write(getAddress(offset + done), source, sourceOffset + done, count);
       done += count;
     }
+  }
+
+  /**
+   * Reads one byte of each CPU cache line of a range, up to the page's end. Java has no prefetch
+   * instruction, but the CPU overlaps independent loads. The caller must store the result, or the
+   * compiler drops them.
+   */
+  public int loadCacheLines(long offset, int length) {
+    long address = getAddress(offset);
+    long endAddress = address + getContiguousBytes(offset, length);
+    int sum = 0;
+    for (address &= -CACHE_LINE_BYTES; address < endAddress; address += CACHE_LINE_BYTES) {
+      sum += ALL.get(JAVA_BYTE, address);
+    }
+    return sum;
   }
 
   /** Copies between two ranges that do not overlap. */

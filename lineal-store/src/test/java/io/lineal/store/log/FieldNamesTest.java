@@ -7,6 +7,7 @@ import io.lineal.core.format.ByteSink;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.RecordFormat;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,31 @@ final class FieldNamesTest {
     assertThat(names.createOutline(mask)).isEqualTo(full);
     assertThat(names.updateMask(mask, other, 0)).isEqualTo(FieldNames.UNKNOWN);
     assertThat(names.updateMask(FieldNames.UNKNOWN, full, 0)).isEqualTo(FieldNames.UNKNOWN);
+  }
+
+  /** Short alphabets give names that share 8 bytes, end in zeros, or are prefixes of others. */
+  @Test
+  void outlineHasTheNamesOfItsRecord() {
+    Random random = new Random(1);
+    byte[] alphabet = {0, 1, -1};
+    for (int table = 0; table < 200; table++) {
+      FieldNames tableNames = new FieldNames();
+      for (int count = 0; count < 12; count++) {
+        FieldsBuilder fields = new FieldsBuilder();
+        for (int field = 0; field < 5; field++) {
+          byte[] name = new byte[random.nextInt(1, 12)];
+          name[random.nextInt(name.length)] = alphabet[random.nextInt(alphabet.length)];
+          fields.set(name, Bytes.EMPTY);
+        }
+        byte[] record =
+            RecordFormat.withOnlyFields(new byte[RecordFormat.HEADER_BYTES], fields.build());
+
+        long mask = tableNames.updateMask(FieldNames.NO_FIELDS, record, 0);
+
+        assertThat(tableNames.createOutline(mask)).isEqualTo(record);
+        assertThat(tableNames.updateMask(mask, record, 0)).isEqualTo(mask);
+      }
+    }
   }
 
   private static byte[] createRecord(IntStream numbers) {
