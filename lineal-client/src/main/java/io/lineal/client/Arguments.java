@@ -14,6 +14,14 @@ final class Arguments {
     return timeout;
   }
 
+  static int checkKeyCount(int keyCount) {
+    if (keyCount > Limits.MAX_MULTI_READ_KEYS) {
+      throw new IllegalArgumentException(
+          "key count is " + keyCount + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
+    }
+    return keyCount;
+  }
+
   static void checkFieldNames(List<byte[]> names) {
     Limits.checkRange("field name count", names.size(), 0, Limits.MAX_FIELD_COUNT);
     for (byte[] name : names) {

@@ -18,10 +18,11 @@ abstract class ClientCall<T> extends GuardedFuture<T> {
   /** The value of {@code node} for a call that follows its partition's leader. */
   static final int ROUTED = -1;
 
-  final int partition;
-  final int node;
-  final long deadlineNanos;
-  final int byteCount;
+  // Only reset changes these four.
+  int partition;
+  int node;
+  long deadlineNanos;
+  int byteCount;
 
   /** The request ID of the latest attempt, which {@link CallTable} assigns. */
   long requestId;
@@ -33,14 +34,19 @@ abstract class ClientCall<T> extends GuardedFuture<T> {
   int retryCount;
 
   ClientCall(int partition, int node, long timeoutNanos, int byteCount) {
-    this(partition, node, System.nanoTime(), timeoutNanos, byteCount);
+    reset(partition, node, System.nanoTime() + timeoutNanos, byteCount);
   }
 
-  ClientCall(int partition, int node, long startNanos, long timeoutNanos, int byteCount) {
-    this.partition = partition;
-    this.node = node;
-    this.deadlineNanos = startNanos + timeoutNanos;
-    this.byteCount = byteCount;
+  /** Creates a call that must be {@link #reset} before its submission. */
+  ClientCall() {}
+
+  final void reset(int newPartition, int newNode, long newDeadlineNanos, int newByteCount) {
+    partition = newPartition;
+    node = newNode;
+    deadlineNanos = newDeadlineNanos;
+    byteCount = newByteCount;
+    connection = null;
+    retryCount = 0;
   }
 
   /** T2: returns the deadline of a new attempt, on the clock of the server that receives it. */

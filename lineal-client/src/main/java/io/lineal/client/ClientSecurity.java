@@ -24,6 +24,10 @@ final class ClientSecurity {
     this.token = token;
   }
 
+  boolean usesTls() {
+    return tls != null;
+  }
+
   HelloFrame createHello(int shard, long clusterId) {
     return HelloFrame.forClient(shard, clusterId, token);
   }

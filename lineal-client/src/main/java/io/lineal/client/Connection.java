@@ -13,7 +13,6 @@ import io.lineal.protocol.wire.FrameAssembler;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
-import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
@@ -149,11 +148,11 @@ final class Connection {
       earlyPingNanos = pingNanos;
       earlyPingPending = true;
     }
-    Frame frame = call.startAttempt(call.computeServerDeadline(requireNonNull(clock)));
-    if (call instanceof ReadCall read && read.multiRead != null) {
-      getOutput().addRead((ReadFrame) frame, read.multiRead);
+    long serverDeadlineNanos = call.computeServerDeadline(requireNonNull(clock));
+    if (call instanceof ReadCall read) {
+      getOutput().addRead(read, serverDeadlineNanos);
     } else {
-      sendFrame(frame);
+      sendFrame(call.startAttempt(serverDeadlineNanos));
     }
   }
 

@@ -13,7 +13,9 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each call from its submission to its result: admission, attempts, backoff and deadline. Only
- * {@link #submit}, {@link #submitAll}, {@link #assignWriteId}, {@link #handleLocalReply}, {@link
- * #refuseNewCalls} and {@link #isIdle} may be called off the I/O thread.
+ * {@link #allocateRead}, {@link #submit}, {@link #submitAll}, {@link #assignWriteId}, {@link
+ * #handleLocalReply}, {@link #refuseNewCalls} and {@link #isIdle} may be called off the I/O thread.
  */
 final class Dispatcher {
   /** The resolution of deadlines and backoff, and the first backoff. */
@@ -38,6 +40,7 @@ final class Dispatcher {
   private static final int SUBMISSION_CHUNK_SIZE = 1024;
 
   private static final int LENT_BUFFER_BYTES = 32 << 10;
+  private static final int MAX_FREE_READ_COUNT = 4096;
 
   /** At k times a server's capacity, the last call that is admitted waits k times the backlog. */
   private static final int TIMEOUT_PER_BACKLOG = 8;
@@ -51,6 +54,7 @@ final class Dispatcher {
   private final @Nullable LocalAttempts localAttempts;
   private final CallTable calls = new CallTable();
   private final byte[] borrowedRecordBuffer = new byte[LENT_BUFFER_BYTES];
+  private final Deque<CallbackRead> freeReads = new ArrayDeque<>();
   private final WriteOrder writeOrder = new WriteOrder();
   private final WriteIdGenerator writeIds = new WriteIdGenerator();
 
@@ -76,6 +80,13 @@ final class Dispatcher {
     LocalNode localNode = settings.localNode();
     this.localAttempts =
         localNode == null ? null : new LocalAttempts(localNode, eventLoop, selector, this);
+  }
+
+  /** On the I/O thread, reuses the read that ended last, which is still in the CPU's cache. */
+  CallbackRead allocateRead() {
+    return eventLoop.inEventLoop() && !freeReads.isEmpty()
+        ? freeReads.removeLast()
+        : new CallbackRead();
   }
 
   <T> CompletableFuture<T> submit(ClientCall<T> call) {
@@ -161,6 +172,9 @@ final class Dispatcher {
     removeCall(read);
     read.complete(record);
     record.release();
+    if (read instanceof CallbackRead reusable && freeReads.size() < MAX_FREE_READ_COUNT) {
+      freeReads.addLast(reusable);
+    }
     return true;
   }
 

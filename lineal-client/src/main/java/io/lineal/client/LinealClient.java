@@ -62,6 +62,24 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   }
 
   /**
+   * Reads as {@link #getAsync(Key, ReadOptions, Session)} does, but lends the record to {@code
+   * callback}. Started on the {@linkplain #getIoExecutor I/O thread}, it allocates neither a future
+   * nor the record's bytes.
+   */
+  default void getBorrowed(
+      Key key, ReadOptions options, @Nullable Session session, ReadCallback callback) {
+    callback.subscribeTo(0, getAsync(key, options, session));
+  }
+
+  /** Reads up to 1,000 keys independently, and lends each record to {@code callback} on arrival. */
+  default void getAllBorrowed(List<Key> keys, ReadOptions options, ReadCallback callback) {
+    int keyCount = Arguments.checkKeyCount(keys.size());
+    for (int index = 0; index < keyCount; index++) {
+      callback.subscribeTo(index, getAsync(keys.get(index), options));
+    }
+  }
+
+  /**
    * Writes, and updates the token of {@code session} if there is one. Writes to one key through one
    * session, or through this client without a session, are sent one at a time in call order (T4).
    */

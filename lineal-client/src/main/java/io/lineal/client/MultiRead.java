@@ -1,7 +1,6 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -9,16 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the results of one read per key, in the order of the keys. */
 final class MultiRead extends GuardedFuture<List<ReadResult>> {
-  final long startNanos = System.nanoTime();
   private final ReadResult[] results;
   private final AtomicInteger remainingCount;
   private int addedCount;
 
   MultiRead(int keyCount, ReadOptions options) {
-    if (keyCount > Limits.MAX_MULTI_READ_KEYS) {
-      throw new IllegalArgumentException(
-          "key count is " + keyCount + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
-    }
+    Arguments.checkKeyCount(keyCount);
     if (options.borrowed()) {
       throw new IllegalArgumentException("a multi-read cannot borrow its records");
     }
@@ -34,10 +29,6 @@ final class MultiRead extends GuardedFuture<List<ReadResult>> {
     MultiRead multiRead = new MultiRead(keys.size(), options);
     keys.forEach(key -> multiRead.addRead(key, operations.getAsync(key, options)));
     return multiRead;
-  }
-
-  int getKeyCount() {
-    return results.length;
   }
 
   /** Makes the outcome of {@code read} the next result. */

@@ -48,10 +48,42 @@ final class NativeClient implements LinealClient, Admin {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
+    return transport.dispatcher.submit(prepareRead(new ReadCall(), key, options, session, null));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the callback.
+  public void getBorrowed(
+      Key key, ReadOptions options, @Nullable Session session, ReadCallback callback) {
+    RuntimeException refusal = session == null ? null : session.findRefusal();
+    if (refusal != null) {
+      callback.handleRead(0, null, refusal);
+      return;
+    }
+    ReadCall call = transport.dispatcher.allocateRead().withCallback(callback, 0);
+    transport.dispatcher.submit(prepareRead(call, key, options, session, null));
+  }
+
+  @Override
+  public void getAllBorrowed(List<Key> keys, ReadOptions options, ReadCallback callback) {
+    ReadGroup group = new ReadGroup(keys.size());
+    List<ReadCall> calls = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      ReadCall call = transport.dispatcher.allocateRead().withCallback(callback, calls.size());
+      calls.add(prepareRead(call, key, options, null, group));
+    }
+    transport.dispatcher.submitAll(calls);
+  }
+
+  private ReadCall prepareRead(
+      ReadCall call,
+      Key key,
+      ReadOptions options,
+      @Nullable Session session,
+      @Nullable ReadGroup group) {
     long timeoutNanos = getTimeoutNanos(options.timeout());
-    return transport.dispatcher.submit(
-        new ReadCall(
-            getPartition(key), ClientCall.ROUTED, timeoutNanos, key, options, session, null));
+    return call.prepare(
+        getPartition(key), ClientCall.ROUTED, timeoutNanos, key, options, session, group);
   }
 
   @Override
@@ -61,13 +93,11 @@ final class NativeClient implements LinealClient, Admin {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
-    long timeoutNanos = getTimeoutNanos(options.timeout());
+    ReadGroup group = new ReadGroup(keys.size());
     MultiRead multiRead = new MultiRead(keys.size(), options);
     List<ReadCall> calls = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      ReadCall call =
-          new ReadCall(
-              getPartition(key), ClientCall.ROUTED, timeoutNanos, key, options, session, multiRead);
+      ReadCall call = prepareRead(new ReadCall(), key, options, session, group);
       multiRead.addRead(key, call);
       calls.add(call);
     }
@@ -187,14 +217,15 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key) {
     return transport.dispatcher.submit(
-        new ReadCall(
-            getPartition(key),
-            findNode(nodeId).id(),
-            defaultTimeoutNanos,
-            key,
-            ReadOptions.ANY,
-            null,
-            null));
+        new ReadCall()
+            .prepare(
+                getPartition(key),
+                findNode(nodeId).id(),
+                defaultTimeoutNanos,
+                key,
+                ReadOptions.ANY,
+                null,
+                null));
   }
 
   @Override

@@ -10,53 +10,56 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** A read of one record. */
-final class ReadCall extends ClientCall<VersionedRecord> {
-  /** The multi-read of which this is a part. Its parts have one deadline and the same fields. */
-  final @Nullable MultiRead multiRead;
+@SuppressWarnings("NullAway.Init") // Every instance is prepared before its submission.
+class ReadCall extends ClientCall<VersionedRecord> {
+  /** The multi-read of which this is a part. */
+  @Nullable ReadGroup group;
 
-  private final Key key;
+  private Key key;
 
   /** Records the version that was read. It is null for an {@code ANY} read, which adds none. */
-  private final @Nullable Session session;
+  private @Nullable Session session;
 
-  private final @Nullable SessionToken initialToken;
+  private @Nullable SessionToken initialToken;
 
   /**
    * R2: true if an overflowed token turned a {@code MONOTONIC} read into a {@code LATEST} one. That
    * may return a version that this site lacks, so a second step reads it here as a minimum version.
    */
-  private final boolean hasTwoSteps;
+  private boolean hasTwoSteps;
 
   private ReadOptions options;
 
-  ReadCall(
+  /** Makes this a new read, and returns it. */
+  final ReadCall prepare(
       int partition,
       int node,
       long timeoutNanos,
       Key key,
       ReadOptions options,
       @Nullable Session session,
-      @Nullable MultiRead multiRead) {
-    super(
+      @Nullable ReadGroup group) {
+    reset(
         partition,
         node,
-        multiRead == null ? System.nanoTime() : multiRead.startNanos,
-        timeoutNanos,
-        key.getBytes().length + countNameBytes(options, multiRead));
-    this.multiRead = multiRead;
+        (group == null ? System.nanoTime() : group.startNanos) + timeoutNanos,
+        key.getBytes().length + countNameBytes(options, group));
+    this.group = group;
     this.key = key;
     this.session = options.level() == ReadLevel.ANY ? null : session;
     this.initialToken = session == null ? null : session.getToken();
     this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
     hasTwoSteps =
         options.level() == ReadLevel.MONOTONIC && this.options.level() == ReadLevel.LATEST;
+    return this;
   }
 
   /** The parts of a multi-read share their frames, and so the field names. */
-  private static int countNameBytes(ReadOptions options, @Nullable MultiRead multiRead) {
+  private static int countNameBytes(ReadOptions options, @Nullable ReadGroup group) {
     if (options.fieldNames() == null) {
       return 0;
     }
@@ -64,16 +67,32 @@ final class ReadCall extends ClientCall<VersionedRecord> {
     for (byte[] name : options.fieldNames()) {
       byteCount += Short.BYTES + name.length;
     }
-    return multiRead == null ? byteCount : byteCount / multiRead.getKeyCount();
+    return group == null ? byteCount : byteCount / group.keyCount;
   }
 
   @Override
-  Frame startAttempt(long serverDeadlineNanos) {
-    ReadLevel level = requireNonNullElse(options.level(), ReadLevel.LATEST);
+  final ReadFrame startAttempt(long serverDeadlineNanos) {
     return new ReadFrame(
-        new ReadRequest(requestId, key, serverDeadlineNanos, level, options.minVersion()),
+        new ReadRequest(requestId, key, serverDeadlineNanos, getLevel(), options.minVersion()),
         options.fieldNames(),
         getMode());
+  }
+
+  /** Appends the frame of {@link #startAttempt} to {@code out}, without creating it. */
+  final void writeAttempt(ByteBuf out, long serverDeadlineNanos) {
+    ReadFrame.write(
+        out,
+        requestId,
+        serverDeadlineNanos,
+        options.minVersion(),
+        getMode(),
+        getLevel(),
+        key,
+        options.fieldNames());
+  }
+
+  private ReadLevel getLevel() {
+    return requireNonNullElse(options.level(), ReadLevel.LATEST);
   }
 
   private ReadFrame.Mode getMode() {
@@ -110,8 +129,12 @@ final class ReadCall extends ClientCall<VersionedRecord> {
     return createRecord(encoding, encoding.length, reply.affectedCount());
   }
 
-  boolean isBorrowed() {
-    return options.borrowed() && !hasTwoSteps;
+  final boolean isBorrowed() {
+    return acceptsBorrowedRecord() && !hasTwoSteps;
+  }
+
+  boolean acceptsBorrowedRecord() {
+    return options.borrowed();
   }
 
   VersionedRecord createRecord(byte[] buffer, int length, int affectedCount) {

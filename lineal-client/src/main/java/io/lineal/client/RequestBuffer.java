@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestBuffer {
   private final ByteBuf bytes;
   private final List<ReadFrame> reads = new ArrayList<>();
-  private @Nullable MultiRead multiRead;
+  private @Nullable ReadGroup group;
   private int readBytes;
 
   RequestBuffer(ByteBuf bytes) {
@@ -29,13 +29,22 @@ final class RequestBuffer {
     Frames.write(bytes, frame);
   }
 
-  void addRead(ReadFrame read, MultiRead owner) {
+  void addRead(ReadCall read, long serverDeadlineNanos) {
+    if (read.group == null) {
+      writeReads();
+      read.writeAttempt(bytes, serverDeadlineNanos);
+    } else {
+      addGroupedRead(read.startAttempt(serverDeadlineNanos), read.group);
+    }
+  }
+
+  private void addGroupedRead(ReadFrame read, ReadGroup owner) {
     int byteCount = MultiReadFrame.getReadBytes(read);
-    if (owner != multiRead
+    if (owner != group
         || reads.size() == Limits.MAX_MULTI_READ_KEYS
         || readBytes + byteCount > MultiReadFrame.MAX_READ_BYTES) {
       writeReads();
-      multiRead = owner;
+      group = owner;
     }
     reads.add(read);
     readBytes += byteCount;

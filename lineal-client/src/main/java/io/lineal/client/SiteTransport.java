@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.lineal.net.ThreadReceiveBuffer;
 import io.lineal.net.TimerAlignment;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class SiteTransport implements Connection.Listener {
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
   private static final int MIN_RECEIVE_BYTES = 4 << 10;
-  private static final int MAX_RECEIVE_BYTES = 128 << 10;
 
   /**
    * Enough to empty a socket. With Netty's default of one read, a busy I/O thread sends more
@@ -75,9 +75,13 @@ final class SiteTransport implements Connection.Listener {
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(
-                        MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES)
-                    .maxMessagesPerRead(MAX_READS_PER_PASS));
+                settings.security().usesTls()
+                    ? new AdaptiveRecvByteBufAllocator(
+                            MIN_RECEIVE_BYTES,
+                            MIN_RECEIVE_BYTES,
+                            ThreadReceiveBuffer.CAPACITY_BYTES)
+                        .maxMessagesPerRead(MAX_READS_PER_PASS)
+                    : new ThreadReceiveBuffer(MAX_READS_PER_PASS));
     this.selector =
         new ConnectionSelector(
             (address, shard) ->

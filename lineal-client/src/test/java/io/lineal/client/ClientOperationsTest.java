@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -26,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -52,6 +54,73 @@ final class ClientOperationsTest extends ScriptedSite {
     assertThat(fields.join()).isEqualTo(Map.of("name", "Ada"));
     client.getIoExecutor().submit(() -> {}).get();
     assertThatThrownBy(read.join()::toMap).hasMessageContaining("borrowed record");
+  }
+
+  /** Each callback starts the next read, so that calls are reused, also after failures. */
+  @Test
+  void callbacksGetTheirOwnOutcomes() {
+    leader.setHandler(
+        attempt -> {
+          String key = attempt.getRead().key().toString();
+          if (key.endsWith("3")) {
+            attempt.reply(Status.OVERLOADED);
+          } else {
+            attempt.reply(
+                Status.OK, encodeRecord(1, key.endsWith("7") ? key + " ".repeat(40_000) : key));
+          }
+        });
+    Map<String, String> outcomes = new ConcurrentHashMap<>();
+    IntStream.range(0, 10).forEach(chain -> readInChain(100 * chain, outcomes));
+
+    await().until(() -> outcomes.size() == 1000);
+    assertThat(outcomes)
+        .allSatisfy(
+            (key, outcome) ->
+                assertThat(outcome).isEqualTo(key.endsWith("3") ? "RefusedException" : key));
+  }
+
+  private void readInChain(int number, Map<String, String> outcomes) {
+    String key = "user:" + number;
+    client.getBorrowed(
+        Key.of(key),
+        ReadOptions.MONOTONIC,
+        null,
+        (index, record, failure) -> {
+          if ((number + 1) % 100 != 0) {
+            readInChain(number + 1, outcomes);
+          }
+          outcomes.merge(
+              key,
+              record == null
+                  ? requireNonNull(failure).getClass().getSimpleName()
+                  : requireNonNull(record.getString("name")).strip(),
+              String::concat);
+        });
+  }
+
+  @Test
+  void multiReadLendsEachRecordAndSurvivesAFailingCallback() throws Exception {
+    leader.setHandler(
+        attempt -> attempt.reply(Status.OK, encodeRecord(1, attempt.getRead().key().toString())));
+    Map<Integer, VersionedRecord> records = new ConcurrentHashMap<>();
+    Map<Integer, String> names = new ConcurrentHashMap<>();
+
+    client.getAllBorrowed(
+        List.of(Key.of("a"), Key.of("b"), Key.of("c")),
+        ReadOptions.MONOTONIC,
+        (index, record, failure) -> {
+          records.put(index, requireNonNull(record));
+          names.merge(index, requireNonNull(record.getString("name")), String::concat);
+          if (index == 0) {
+            throw new IllegalStateException("the test's callback fails");
+          }
+        });
+
+    await().until(() -> names.size() == 3);
+    client.getIoExecutor().submit(() -> {}).get();
+    assertThat(names).isEqualTo(Map.of(0, "a", 1, "b", 2, "c"));
+    assertThat(records.values())
+        .allSatisfy(record -> assertThatThrownBy(record::toMap).hasMessageContaining("borrowed"));
   }
 
   @Test

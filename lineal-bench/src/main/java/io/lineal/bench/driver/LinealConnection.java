@@ -1,8 +1,10 @@
 package io.lineal.bench.driver;
 
 import io.lineal.client.LinealClient;
+import io.lineal.client.ReadCallback;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.ReadResult;
+import io.lineal.client.Session;
 import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
@@ -34,26 +36,45 @@ final class LinealConnection implements Connection {
 
   @Override
   public CompletableFuture<VersionedRecord> readRecord(Key key, ReadLevel level) {
-    return client.getAsync(
-        key,
-        switch (level) {
-          case ANY -> BORROWED_ANY;
-          case MONOTONIC -> BORROWED_MONOTONIC;
-          case LATEST -> BORROWED_LATEST;
-        });
+    return client.getAsync(key, getOptions(level));
+  }
+
+  @Override
+  public void readRecord(Key key, ReadLevel level, ReadCallback callback) {
+    client.getBorrowed(key, getOptions(level), null, callback);
+  }
+
+  private static ReadOptions getOptions(ReadLevel level) {
+    return switch (level) {
+      case ANY -> BORROWED_ANY;
+      case MONOTONIC -> BORROWED_MONOTONIC;
+      case LATEST -> BORROWED_LATEST;
+    };
   }
 
   /** The token supplies the minimum version, and any replica that has that version may answer. */
   @Override
   public CompletableFuture<VersionedRecord> readInSession(Key key, long seenVersion) {
-    return client
-        .restoreSession(emptyToken.withVersion(key, seenVersion))
-        .getAsync(key, BORROWED_ANY);
+    return restoreSession(key, seenVersion).getAsync(key, BORROWED_ANY);
+  }
+
+  @Override
+  public void readInSession(Key key, long seenVersion, ReadCallback callback) {
+    client.getBorrowed(key, BORROWED_ANY, restoreSession(key, seenVersion), callback);
+  }
+
+  private Session restoreSession(Key key, long seenVersion) {
+    return client.restoreSession(emptyToken.withVersion(key, seenVersion));
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readRecords(List<Key> keys) {
     return client.getAllAsync(keys, ReadOptions.MONOTONIC);
+  }
+
+  @Override
+  public void readRecords(List<Key> keys, ReadCallback callback) {
+    client.getAllBorrowed(keys, ReadOptions.MONOTONIC, callback);
   }
 
   /**

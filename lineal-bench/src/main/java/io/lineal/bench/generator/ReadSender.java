@@ -7,13 +7,13 @@ import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.ReadChecker;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.OperationType;
-import io.lineal.client.ReadResult;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,7 @@ final class ReadSender {
   private final KeySpace keySpace;
   private final ReadChecker checker;
   private final int multiReadKeyCount;
+  private final Deque<PendingRead> freeReads = new ArrayDeque<>();
 
   ReadSender(Worker worker, MasterTracker masters, ExpectedState state) {
     this.worker = worker;
@@ -39,11 +40,18 @@ final class ReadSender {
 
   void sendRead(OperationType type, long keyId, long scheduledNanos, long nowNanos) {
     Key key = keySpace.createKey(keyId);
-    int minVersion = checker.getMinVersion(keyId, type, worker.getSite());
-    Route route = routeRead(type, keyId, key, minVersion, nowNanos);
-    worker.trackRequest(
-        startRead(type, keyId, key, minVersion),
-        new PendingRead(type, keyId, minVersion, route, scheduledNanos));
+    PendingRead read = freeReads.isEmpty() ? new PendingRead() : freeReads.removeLast();
+    read.type = type;
+    read.keyId = keyId;
+    read.minVersion = checker.getMinVersion(keyId, type, worker.getSite());
+    read.route = routeRead(type, keyId, key, read.minVersion, nowNanos);
+    read.scheduledNanos = scheduledNanos;
+    if (type == OperationType.READ_SESSION) {
+      long seenVersion = state.toStoreVersion(keyId, read.minVersion);
+      worker.getConnection().readInSession(key, seenVersion, read.startTracking(1));
+    } else {
+      worker.getConnection().readRecord(key, getLevel(type), read.startTracking(1));
+    }
   }
 
   void sendMultiRead(IntToLongFunction keyIdSource, long scheduledNanos) {
@@ -59,35 +67,12 @@ final class ReadSender {
       minVersions[index] =
           checker.getMinVersion(keyIds[index], OperationType.MULTI_READ, worker.getSite());
     }
-    worker.trackRequest(
-        worker.getConnection().readRecords(keys),
-        (results, failure, nowNanos) -> {
-          Throwable error =
-              results == null
-                  ? failure
-                  : checkResults(keyIds, minVersions, results, scheduledNanos);
-          if (error == null) {
-            worker.recordAnswer(MULTI_READ_ROUTE, scheduledNanos, nowNanos);
-          } else {
-            worker.recordError(LatencyClass.MULTI_READ, scheduledNanos, error);
-          }
-        });
-  }
-
-  /** Checks every record of a multi-read, and returns the failure of a key if there is one. */
-  private @Nullable Throwable checkResults(
-      long[] keyIds, int[] minVersions, List<ReadResult> results, long scheduledNanos) {
-    Tally tally = worker.getTally(scheduledNanos);
-    Throwable failure = null;
-    for (int index = 0; index < keyIds.length; index++) {
-      VersionedRecord record = results.get(index).record();
-      if (record == null) {
-        failure = results.get(index).failure();
-      } else {
-        checkRecord(OperationType.MULTI_READ, keyIds[index], minVersions[index], record, tally);
-      }
-    }
-    return failure;
+    worker
+        .getConnection()
+        .readRecords(
+            keys,
+            new PendingMultiRead(keyIds, minVersions, scheduledNanos)
+                .startTracking(multiReadKeyCount));
   }
 
   private Route routeRead(OperationType type, long keyId, Key key, int minVersion, long nowNanos) {
@@ -102,18 +87,11 @@ final class ReadSender {
         : MasterTracker.getLocalReadRoute();
   }
 
-  private CompletableFuture<VersionedRecord> startRead(
-      OperationType type, long keyId, Key key, int minVersion) {
-    if (type == OperationType.READ_SESSION) {
-      return worker.getConnection().readInSession(key, state.toStoreVersion(keyId, minVersion));
+  private static ReadLevel getLevel(OperationType type) {
+    if (type == OperationType.READ_ANY) {
+      return ReadLevel.ANY;
     }
-    ReadLevel level =
-        switch (type) {
-          case READ_ANY -> ReadLevel.ANY;
-          case READ_MONOTONIC -> ReadLevel.MONOTONIC;
-          default -> ReadLevel.LATEST;
-        };
-    return worker.getConnection().readRecord(key, level);
+    return type == OperationType.READ_MONOTONIC ? ReadLevel.MONOTONIC : ReadLevel.LATEST;
   }
 
   private void checkRecord(
@@ -123,23 +101,60 @@ final class ReadSender {
     tally.addCount(Counter.BYTES_READ, record.getEncodedLength());
   }
 
-  private final class PendingRead implements Worker.OutcomeHandler<VersionedRecord> {
-    private final OperationType type;
-    private final long keyId;
-    private final int minVersion;
-    private final Route route;
+  /** Checks each record on arrival. The last outcome ends the operation. */
+  private final class PendingMultiRead extends Worker.TrackedRead {
+    private final long[] keyIds;
+    private final int[] minVersions;
     private final long scheduledNanos;
+    private int remainingCount;
+    private @Nullable Throwable lastFailure;
 
-    PendingRead(OperationType type, long keyId, int minVersion, Route route, long scheduledNanos) {
-      this.type = type;
-      this.keyId = keyId;
-      this.minVersion = minVersion;
-      this.route = route;
+    PendingMultiRead(long[] keyIds, int[] minVersions, long scheduledNanos) {
+      worker.super();
+      this.keyIds = keyIds;
+      this.minVersions = minVersions;
       this.scheduledNanos = scheduledNanos;
+      remainingCount = keyIds.length;
     }
 
     @Override
-    public void handleOutcome(
+    void handleOutcome(int index, @Nullable VersionedRecord record, @Nullable Throwable failure) {
+      if (record == null) {
+        lastFailure = requireNonNull(failure);
+      } else {
+        Tally tally = worker.getTally(scheduledNanos);
+        checkRecord(OperationType.MULTI_READ, keyIds[index], minVersions[index], record, tally);
+      }
+      if (--remainingCount > 0) {
+        return;
+      }
+      if (lastFailure == null) {
+        worker.recordAnswer(MULTI_READ_ROUTE, scheduledNanos, worker.getElapsedNanos());
+      } else {
+        worker.recordError(LatencyClass.MULTI_READ, scheduledNanos, lastFailure);
+      }
+    }
+  }
+
+  /** It is reused, so that it is still in the CPU's cache. */
+  private final class PendingRead extends Worker.TrackedRead {
+    OperationType type = OperationType.READ_ANY;
+    long keyId;
+    int minVersion;
+    Route route = MasterTracker.getLocalReadRoute();
+    long scheduledNanos;
+
+    PendingRead() {
+      worker.super();
+    }
+
+    @Override
+    void handleOutcome(int index, @Nullable VersionedRecord record, @Nullable Throwable failure) {
+      recordOutcome(record, failure, worker.getElapsedNanos());
+      freeReads.addLast(this);
+    }
+
+    private void recordOutcome(
         @Nullable VersionedRecord record, @Nullable Throwable failure, long nowNanos) {
       if (record == null) {
         worker.recordError(route.latencyClass(), scheduledNanos, requireNonNull(failure));

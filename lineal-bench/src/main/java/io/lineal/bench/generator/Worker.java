@@ -2,7 +2,9 @@ package io.lineal.bench.generator;
 
 import io.lineal.bench.driver.Connection;
 import io.lineal.bench.generator.MasterTracker.Route;
+import io.lineal.client.ReadCallback;
 import io.lineal.client.RefusedException;
+import io.lineal.client.VersionedRecord;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +78,28 @@ final class Worker {
               }
               return null;
             });
+  }
+
+  /** The callback of a read, which is in flight until each of its keys has an outcome. */
+  abstract class TrackedRead implements ReadCallback {
+    final ReadCallback startTracking(int keyCount) {
+      pendingCount += keyCount;
+      return this;
+    }
+
+    @Override
+    public final void handleRead(
+        int index, @Nullable VersionedRecord record, @Nullable Throwable failure) {
+      pendingCount--;
+      try {
+        handleOutcome(index, record, failure);
+      } catch (RuntimeException | Error e) {
+        fatalFailure.completeExceptionally(e);
+      }
+    }
+
+    abstract void handleOutcome(
+        int index, @Nullable VersionedRecord record, @Nullable Throwable failure);
   }
 
   void scheduleTask(Runnable task, long delayNanos) {

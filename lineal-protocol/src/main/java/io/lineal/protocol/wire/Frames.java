@@ -21,9 +21,19 @@ public final class Frames {
   private Frames() {}
 
   public static void write(ByteBuf out, Frame frame) {
-    int start = out.writerIndex();
-    writeHeader(out, frame.getType(), 0);
+    int start = startFrame(out, frame.getType());
     frame.writeBody(out);
+    finishFrame(out, start);
+  }
+
+  /** Writes a header, and returns the index with which {@link #finishFrame} sets its length. */
+  static int startFrame(ByteBuf out, FrameType type) {
+    int start = out.writerIndex();
+    writeHeader(out, type, 0);
+    return start;
+  }
+
+  static void finishFrame(ByteBuf out, int start) {
     out.setIntLE(start, out.writerIndex() - start - Integer.BYTES);
   }
 

@@ -46,6 +46,23 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
     writeFieldNames(out);
   }
 
+  /** Appends a whole frame without creating one. */
+  public static void write(
+      ByteBuf out,
+      long requestId,
+      long deadlineNanos,
+      long minVersion,
+      Mode mode,
+      ReadLevel level,
+      Key key,
+      @Nullable List<byte[]> fieldNames) {
+    int start = Frames.startFrame(out, FrameType.READ);
+    writeTarget(
+        out.writeLongLE(requestId).writeLongLE(deadlineNanos), minVersion, mode, level, key);
+    writeFieldNames(out, fieldNames);
+    Frames.finishFrame(out, start);
+  }
+
   static ReadFrame read(ByteBuf in) {
     ReadFrame read = readTarget(in, in.readLongLE(), in.readLongLE());
     List<byte[]> fieldNames = readFieldNames(in);
@@ -58,10 +75,14 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
 
   /** Writes the minimum version, the mode, the level and the key. */
   void writeTarget(ByteBuf out) {
-    out.writeLongLE(request.minVersion())
-        .writeByte(
-            FrameEncoding.getCode(mode) << MODE_SHIFT | FrameEncoding.getCode(request.level()));
-    FrameEncoding.writeShortBytes(out, request.key().getBytes());
+    writeTarget(out, request.minVersion(), mode, request.level(), request.key());
+  }
+
+  private static void writeTarget(
+      ByteBuf out, long minVersion, Mode mode, ReadLevel level, Key key) {
+    out.writeLongLE(minVersion)
+        .writeByte(FrameEncoding.getCode(mode) << MODE_SHIFT | FrameEncoding.getCode(level));
+    FrameEncoding.writeShortBytes(out, key.getBytes());
   }
 
   /** Reads the result of {@link #writeTarget}, as a read of all fields. */
@@ -78,6 +99,10 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
   }
 
   void writeFieldNames(ByteBuf out) {
+    writeFieldNames(out, fieldNames);
+  }
+
+  private static void writeFieldNames(ByteBuf out, @Nullable List<byte[]> fieldNames) {
     if (fieldNames != null) {
       FrameEncoding.writeList(out, fieldNames, FrameEncoding::writeShortBytes);
     }
