@@ -12,7 +12,7 @@ import java.util.Set;
  * The tuning that all nodes share. docs/configuration.md describes each key.
  *
  * @param storageThreads the shard threads of each storage node
- * @param batchInterval the shortest time between two polls of the sockets by one shard thread
+ * @param batchInterval the length of a busy shard thread's cycle, or 0 for no cycles
  * @param cacheBytes the record cache of each storage node
  * @param historyBytes the memory for recent log entries, per storage node
  * @param copyBytesPerSecond the rate at which one storage node sends checkpoint copies to other
@@ -80,9 +80,7 @@ public record Settings(
   public static final Settings DEFAULTS =
       new Settings(
           2,
-          // 500us saved 9% of shard CPU at half load. It is off because it delays every request;
-          // turn it on when the cores are shared and scarce. See journal/threading-and-batching.md.
-          Duration.ZERO,
+          Duration.ofNanos(800_000),
           Units.GIB,
           256 * Units.MIB,
           64 * Units.MIB,

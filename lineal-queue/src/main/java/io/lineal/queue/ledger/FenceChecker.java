@@ -1,5 +1,6 @@
 package io.lineal.queue.ledger;
 
+import io.lineal.net.PacedLoop;
 import io.lineal.queue.journal.FenceVerdict;
 import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
@@ -31,6 +32,8 @@ public final class FenceChecker {
   }
 
   private final Network network;
+  private final PacedLoop loop;
+  private final Runnable cycleTask = this::handleCycleStart;
   private final NodeLinks links;
   private final FenceCheckPacer pacer = new FenceCheckPacer();
 
@@ -49,11 +52,14 @@ public final class FenceChecker {
   /** Never reused, so that a late reply cannot confirm a later caller. */
   private long lastRound;
 
+  private long requestedRound;
+  private boolean cycleTaskQueued;
   private boolean ticking;
 
   /** Connects to no node before the first {@link #createCheck}. */
   public FenceChecker(Network network, Function<String, Hello> createHello) {
     this.network = network;
+    loop = network.getLoop();
     links = new NodeLinks(network, createHello, new LinkListener());
   }
 
@@ -87,22 +93,53 @@ public final class FenceChecker {
   /** Returns the number of a round that has not been sent yet, and will be. */
   long requestRound() {
     boolean isFirstCall = pacer.recordCall();
-    if (state == State.IDLE) {
+    if (loop.isPaced()) {
+      queueCycleTask();
+    } else if (state == State.IDLE) {
       startPause();
     } else if (state == State.AWAITING_VOTES && isFirstCall && pacer.isRetryAfterMaxPause()) {
       // A long round trip, or another ledger's failed ensemble, must not hold this caller back.
       setState(state, pacer.getRemainingMaxPause(network.getNanos()), this::retryRound);
     }
-    return lastRound + 1;
+    requestedRound = lastRound + 1;
+    return requestedRound;
   }
 
+  /** The pause of a paced loop replaces that of the {@link #pacer}. */
   private void startPause() {
-    setState(State.PAUSING, pacer.getRemainingPause(network.getNanos()), () -> sendRound(false));
+    Duration pause = pacer.getRemainingPause(network.getNanos());
+    if (cycleTaskQueued || pause.isZero()) {
+      setState(State.PAUSING);
+      queueCycleTask();
+    } else {
+      setState(State.PAUSING, pause, () -> sendRound(false));
+    }
+  }
+
+  private void queueCycleTask() {
+    if (!cycleTaskQueued) {
+      cycleTaskQueued = true;
+      loop.runAtCycleStart(cycleTask);
+    }
+  }
+
+  private void handleCycleStart() {
+    cycleTaskQueued = false;
+    if (state != State.AWAITING_VOTES) {
+      sendRound(false);
+    } else if (requestedRound > lastRound) {
+      retryRound();
+    }
+  }
+
+  private void setState(State next) {
+    cancelTimer();
+    state = next;
+    loop.setReplyAwaited(next == State.AWAITING_VOTES);
   }
 
   private void setState(State next, Duration timeout, Runnable onTimeout) {
-    cancelTimer();
-    state = next;
+    setState(next);
     timer = network.schedule(timeout, onTimeout);
   }
 
@@ -116,7 +153,7 @@ public final class FenceChecker {
   private void sendRound(boolean asksAllNodes) {
     cancelTimer();
     if (getAwaitedRound() == Long.MAX_VALUE) {
-      state = State.IDLE;
+      setState(State.IDLE);
       return;
     }
     lastRound++;
@@ -179,8 +216,7 @@ public final class FenceChecker {
     if (state == State.AWAITING_VOTES && awaitedRound > lastRound) {
       pacer.recordConfirmation(network.getNanos());
       if (awaitedRound == Long.MAX_VALUE) {
-        cancelTimer();
-        state = State.IDLE;
+        setState(State.IDLE);
       } else {
         startPause();
       }

@@ -1,5 +1,6 @@
 package io.lineal.queue.ledger;
 
+import io.lineal.net.PacedLoop;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,9 @@ public interface Network {
 
   /** Returns a monotonic time. It only paces requests; no decision's safety depends on it. */
   long getNanos();
+
+  /** Returns the cycles of the client's thread. */
+  PacedLoop getLoop();
 
   interface Timer {
     /** Has no effect once the task has started. */

@@ -6,6 +6,7 @@ import io.lineal.config.Address;
 import io.lineal.net.Dialer;
 import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
+import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage;
 import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
@@ -85,6 +86,13 @@ public final class SocketNetwork implements Network {
   @Override
   public long getNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public PacedLoop getLoop() {
+    return loop instanceof PacedLoop paced
+        ? paced
+        : PacedLoop.createUnpaced(task -> schedule(Duration.ZERO, task));
   }
 
   private final class SocketConnection extends SimpleChannelInboundHandler<LedgerMessage>

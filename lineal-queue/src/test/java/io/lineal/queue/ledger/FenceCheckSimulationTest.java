@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Leaders that check their fences under random faults, freeze with replies in flight, and are
@@ -24,13 +24,15 @@ final class FenceCheckSimulationTest {
   private static final int STEP_COUNT = 60;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void confirmsNoCheckOfARecoveredLedger(boolean replacesDisks) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void confirmsNoCheckOfARecoveredLedger(boolean replacesDisks, boolean pacesLoops) {
     long confirmedCount = 0;
     long supersededCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        LogModel model = new Run(seed, null).runSteps(replacesDisks);
+        Run run = new Run(seed, null);
+        run.simulation.pacesLoops = pacesLoops;
+        LogModel model = run.runSteps(replacesDisks);
         confirmedCount += model.getConfirmedCheckCount();
         supersededCount += model.getSupersededCheckCount();
       } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.lineal.queue.ledger;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * The network of one client. It is worse than TCP: besides breaking connections and leading to the
  * wrong node, it loses, repeats and reorders messages.
  */
-final class SimulatedNetwork implements Network {
+final class SimulatedNetwork implements Network, PacedLoop {
+  private static final long CYCLE_NANOS = MICROSECONDS.toNanos(700);
   private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
 
   private final Simulation simulation;
@@ -123,6 +125,25 @@ final class SimulatedNetwork implements Network {
   public long getNanos() {
     return MICROSECONDS.toNanos(simulation.getTime() - totalFrozenTime);
   }
+
+  @Override
+  public PacedLoop getLoop() {
+    return this;
+  }
+
+  /** The loop is paced for ten cycles at a time. */
+  @Override
+  public boolean isPaced() {
+    return simulation.pacesLoops && getNanos() / (10 * CYCLE_NANOS) % 2 == 0;
+  }
+
+  @Override
+  public void runAtCycleStart(Runnable task) {
+    schedule(Duration.ofNanos(isPaced() ? CYCLE_NANOS - getNanos() % CYCLE_NANOS : 0), task);
+  }
+
+  @Override
+  public void setReplyAwaited(boolean awaited) {}
 
   private final class SimulatedConnection implements Connection {
     private final SimulatedNode node;

@@ -42,6 +42,8 @@ final class Simulation {
   /** The probability of each fault of a message, a connection attempt or a disk operation. */
   double faultRate;
 
+  boolean pacesLoops;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::sequence));
   private long time;

@@ -3,10 +3,15 @@ package io.lineal.server.net;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.unix.Limits;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -17,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * in one gathering write per pass. The owner enforces a limit on {@link #getUnsentBytes}.
  */
 public final class FrameOutput {
-  // The largest size that Netty's allocator serves from its thread cache.
-  private static final int CHUNK_BYTES = 32 << 10;
   private static final int SMALL_FRAME_BYTES = 64;
 
   private final Shard shard;
@@ -28,9 +31,14 @@ public final class FrameOutput {
   private final List<ByteBuf> fullChunks = new ArrayList<>();
   private @Nullable ByteBuf openChunk;
   private @Nullable Channel channel;
+
+  /** Set once the pipeline is known to pass bytes on unchanged, so that a write can skip it. */
+  private @Nullable Socket plainSocket;
+
   private long fullChunkBytes;
   private long inFlightBytes;
   private boolean flushRequested;
+  private boolean delayTolerant;
 
   /**
    * Creates an output that runs {@code onWritten} whenever the socket has accepted a whole write,
@@ -48,6 +56,15 @@ public final class FrameOutput {
     requestFlush();
   }
 
+  /** Lets a paced shard collect this output for several cycles. */
+  public void tolerateDelay() {
+    delayTolerant = true;
+  }
+
+  boolean isDelayTolerant() {
+    return delayTolerant;
+  }
+
   public void write(Frame frame) {
     Frames.write(reserve(SMALL_FRAME_BYTES), frame);
   }
@@ -58,12 +75,13 @@ public final class FrameOutput {
    */
   public ByteBuf reserve(int frameBytes) {
     requestFlush();
+    shard.countFrame();
     ByteBuf chunk = openChunk;
     if (chunk == null || chunk.writableBytes() < frameBytes) {
       sealChunk();
-      int chunkBytes = Math.max(frameBytes, CHUNK_BYTES);
+      int chunkBytes = Math.max(frameBytes, ChunkPool.CHUNK_BYTES);
       beforeAllocation.accept(chunkBytes);
-      chunk = PooledByteBufAllocator.DEFAULT.directBuffer(chunkBytes);
+      chunk = shard.chunks.allocateChunk(chunkBytes);
       openChunk = chunk;
     }
     return chunk;
@@ -82,6 +100,20 @@ public final class FrameOutput {
       return;
     }
     sealChunk();
+    // A closed channel's file descriptor may have been reused.
+    if (plainSocket != null && channel.isActive()) {
+      try {
+        removeWrittenBytes(writeChunks(plainSocket));
+      } catch (IOException _) {
+        discard();
+        var _ = channel.close();
+        return;
+      }
+      if (fullChunks.isEmpty()) {
+        onWritten.run();
+        return;
+      }
+    }
     inFlightBytes = fullChunkBytes;
     fullChunkBytes = 0;
     ByteBuf lastChunk = fullChunks.removeLast();
@@ -90,6 +122,36 @@ public final class FrameOutput {
     }
     fullChunks.clear();
     channel.writeAndFlush(lastChunk).addListener(writeListener);
+  }
+
+  /** Returns the number of bytes that {@code socket} has accepted. */
+  private long writeChunks(Socket socket) throws IOException {
+    if (fullChunks.size() == 1) {
+      ByteBuffer bytes = getNioBuffer(fullChunks.getFirst());
+      return socket.send(bytes, bytes.position(), bytes.limit());
+    }
+    ByteBuffer[] buffers = new ByteBuffer[fullChunks.size()];
+    for (int index = 0; index < buffers.length; index++) {
+      buffers[index] = getNioBuffer(fullChunks.get(index));
+    }
+    return socket.writev(buffers, 0, buffers.length, Limits.SSIZE_MAX);
+  }
+
+  private static ByteBuffer getNioBuffer(ByteBuf chunk) {
+    return chunk.internalNioBuffer(chunk.readerIndex(), chunk.readableBytes());
+  }
+
+  private void removeWrittenBytes(long byteCount) {
+    fullChunkBytes -= byteCount;
+    long remainingBytes = byteCount;
+    while (!fullChunks.isEmpty() && fullChunks.getFirst().readableBytes() <= remainingBytes) {
+      ByteBuf chunk = fullChunks.removeFirst();
+      remainingBytes -= chunk.readableBytes();
+      shard.chunks.freeChunk(chunk);
+    }
+    if (remainingBytes > 0) {
+      fullChunks.getFirst().skipBytes((int) remainingBytes);
+    }
   }
 
   /** Releases the frames that were not written. */
@@ -125,6 +187,11 @@ public final class FrameOutput {
     if (!write.isSuccess()) {
       var _ = write.channel().close();
       return;
+    }
+    if (plainSocket == null
+        && channel instanceof UnixChannel unixChannel
+        && channel.pipeline().get(SslHandler.class) == null) {
+      plainSocket = (Socket) unixChannel.fd();
     }
     if (getUnsentBytes() > 0) {
       requestFlush();

@@ -171,6 +171,16 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     silentTicks = 0;
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
     consumeInput();
+    detachInput();
+  }
+
+  /** Copies the unconsumed input if it is in the buffer that the thread's sockets share. */
+  private void detachInput() {
+    if (input.refCnt() > 1) {
+      ByteBuf shared = input;
+      input = shared.alloc().directBuffer(shared.readableBytes()).writeBytes(shared);
+      shared.release();
+    }
   }
 
   @Override
@@ -196,6 +206,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
           return;
         }
         if (!consumeFrame(input)) {
+          detachInput();
           input.discardSomeReadBytes();
           handleBufferGrowth(input.capacity());
           return;

@@ -91,7 +91,7 @@ public final class NativeListener implements AutoCloseable {
         return;
       }
       unauthenticated.add(channel);
-      Sockets.configureChannel(channel);
+      Sockets.configureChannel(channel, tls != null);
       if (tls != null) {
         channel.pipeline().addLast(tls.createServerHandler());
       }

@@ -2,6 +2,7 @@ package io.lineal.server.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.net.PacedLoop;
 import io.lineal.protocol.DeadlineClock;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,24 +17,47 @@ import java.util.concurrent.locks.LockSupport;
  * One event loop thread. Each pass reads the sockets, runs Netty's tasks, runs the deferred tasks,
  * and then writes each connection that has output, so a batch is whatever arrived during the last
  * pass.
+ *
+ * <p>A wake-up and a small write cost as much as ten reads each. So a busy shard is {@linkplain
+ * PacedLoop paced}, unless its {@link PacingTrial} shows that this slows its clients.
  */
-public final class Shard extends SingleThreadIoEventLoop implements BackgroundQueue.Loop {
+public final class Shard extends SingleThreadIoEventLoop
+    implements BackgroundQueue.Loop, PacedLoop {
+  /** The cycles between two writes of an output that tolerates delay. */
+  private static final int CYCLES_PER_DELAYED_FLUSH = 4;
+
+  final ChunkPool chunks = new ChunkPool();
+
+  private final Deque<Runnable> cycleTasks = new ArrayDeque<>();
+  private final Deque<FrameOutput> delayedOutputs = new ArrayDeque<>();
+  private final PacingPolicy policy;
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
   private final BackgroundQueue backgroundTasks = new BackgroundQueue(this);
-  private final long batchIntervalNanos;
-  private long pollNanos = System.nanoTime();
+  private final long cycleNanos;
+  private long nextCycleNanos = System.nanoTime();
+  private long cycleCount;
+  private boolean paced;
+  private boolean startsCycle;
+  private boolean replyAwaited;
+
+  /** True from the start of a cycle until its output has been written. */
+  private boolean flushDue;
+
   private boolean inInputBatch;
   private boolean hasInputNanos;
   private long inputNanos;
 
-  /**
-   * Creates a shard that, when it has no task, lets input accumulate for {@code batchInterval} per
-   * pass.
-   */
+  /** Creates a shard whose cycles last {@code batchInterval}. If that is 0, it is never paced. */
   public Shard(String threadName, Duration batchInterval) {
+    this(threadName, batchInterval, new PacingTrial());
+  }
+
+  Shard(String threadName, Duration batchInterval, PacingPolicy policy) {
     super(null, new DefaultThreadFactory(threadName), Sockets.createIoHandlerFactory());
-    this.batchIntervalNanos = batchInterval.toNanos();
+    this.policy = policy;
+    this.cycleNanos = batchInterval.toNanos();
+    var _ = terminationFuture().addListener(_ -> chunks.releaseChunks());
   }
 
   /**
@@ -119,33 +143,98 @@ public final class Shard extends SingleThreadIoEventLoop implements BackgroundQu
   }
 
   void requestFlush(FrameOutput output) {
-    unflushedOutputs.add(output);
+    (output.isDelayTolerant() ? delayedOutputs : unflushedOutputs).add(output);
+  }
+
+  void countFrame() {
+    policy.countFrame();
+  }
+
+  @Override
+  public boolean isPaced() {
+    return paced;
+  }
+
+  @Override
+  public void runAtCycleStart(Runnable task) {
+    cycleTasks.add(task);
+  }
+
+  @Override
+  public void setReplyAwaited(boolean awaited) {
+    replyAwaited = awaited;
   }
 
   @Override
   protected int runIo() {
-    if (batchIntervalNanos > 0) {
-      if (!hasTasks()) {
-        LockSupport.parkNanos(pollNanos + batchIntervalNanos - System.nanoTime());
+    paced = cycleNanos > 0 && policy.startPass(System.currentTimeMillis());
+    if (paced) {
+      long nowNanos = System.nanoTime();
+      if (!replyAwaited && !hasTasks() && nowNanos - nextCycleNanos < 0) {
+        LockSupport.parkNanos(Math.min(nextCycleNanos - nowNanos, delayNanos(nowNanos)));
+        nowNanos = System.nanoTime();
       }
-      pollNanos = System.nanoTime();
+      if (nowNanos - nextCycleNanos >= 0) {
+        startsCycle = true;
+        nextCycleNanos = nowNanos + cycleNanos;
+      }
     }
     return super.runIo();
+  }
+
+  /** A poll must not block beyond the cycle, whose output may be held. */
+  @Override
+  protected long delayNanos(long nowNanos) {
+    long delayNanos = super.delayNanos(nowNanos);
+    return paced ? Math.clamp(nextCycleNanos - nowNanos, 0, delayNanos) : delayNanos;
+  }
+
+  @Override
+  protected long deadlineNanos() {
+    return paced ? ticker().nanoTime() + delayNanos(System.nanoTime()) : super.deadlineNanos();
   }
 
   @Override
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
-    for (int remaining = deferredTasks.size(); remaining > 0; remaining--) {
-      safeExecute(deferredTasks.remove());
+    runQueuedTasks(deferredTasks);
+    if (!paced || startsCycle) {
+      startsCycle = false;
+      runQueuedTasks(cycleTasks);
+      if (!paced || ++cycleCount % CYCLES_PER_DELAYED_FLUSH == 0) {
+        flushOutputs(delayedOutputs);
+      }
+      if (!paced || flushDue) {
+        flushOutputs(unflushedOutputs);
+      }
+      flushDue = true;
     }
-    while (!unflushedOutputs.isEmpty()) {
-      unflushedOutputs.remove().handleEndOfPass();
+    if (flushDue && !replyAwaited) {
+      // A deferred task may be the next step of answering a reply.
+      flushDue = !deferredTasks.isEmpty();
+      flushOutputs(unflushedOutputs);
+    }
+  }
+
+  /** Runs those of {@code tasks} that are queued now. */
+  private static void runQueuedTasks(Deque<Runnable> tasks) {
+    for (int remaining = tasks.size(); remaining > 0; remaining--) {
+      safeExecute(tasks.remove());
+    }
+  }
+
+  private static void flushOutputs(Deque<FrameOutput> outputs) {
+    while (!outputs.isEmpty()) {
+      outputs.remove().handleEndOfPass();
     }
   }
 
   @Override
   protected boolean hasTasks() {
-    return super.hasTasks() || !deferredTasks.isEmpty() || !unflushedOutputs.isEmpty();
+    return super.hasTasks()
+        || !deferredTasks.isEmpty()
+        || (paced
+            ? startsCycle
+            : !unflushedOutputs.isEmpty() || !delayedOutputs.isEmpty() || !cycleTasks.isEmpty());
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.server.net;
 
+import io.lineal.net.ThreadReceiveBuffer;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -18,7 +19,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 /** The socket implementation of this platform, and the options of every native connection. */
 public final class Sockets {
   // Bounds what one connection can make a shard do before the others get their turn.
-  private static final int MAX_READ_BYTES = 128 << 10;
   private static final int MAX_READS_PER_PASS = 2;
 
   private Sockets() {}
@@ -35,13 +35,16 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  public static void configureChannel(Channel channel) {
+  public static void configureChannel(Channel channel, boolean usesTls) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel
         .config()
         .setAllocator(PooledByteBufAllocator.DEFAULT)
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(4 << 10, 16 << 10, MAX_READ_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_PASS));
+            usesTls
+                ? new AdaptiveRecvByteBufAllocator(
+                        4 << 10, 16 << 10, ThreadReceiveBuffer.CAPACITY_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_PASS)
+                : new ThreadReceiveBuffer(MAX_READS_PER_PASS));
   }
 }

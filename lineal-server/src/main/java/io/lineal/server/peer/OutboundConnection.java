@@ -44,6 +44,10 @@ final class OutboundConnection extends FramedConnection {
     output.write(sentGreeting.toFrame());
   }
 
+  void tolerateDelay() {
+    output.tolerateDelay();
+  }
+
   /** Queues {@code frame}, unless {@code maxUnsentBytes} are queued. Returns true if it did. */
   boolean send(PeerFrame frame, long maxUnsentBytes) {
     if (output.getUnsentBytes() >= maxUnsentBytes) {

@@ -102,6 +102,9 @@ final class PeerLink implements OutboundConnection.Listener {
     if (result == null) {
       OutboundConnection attempt =
           new OutboundConnection(shard, this, network, target, targetShard);
+      if (lane == Transport.Lane.CALL && !network.isLocal(target)) {
+        attempt.tolerateDelay();
+      }
       shard.runAfter(
           backoffNanos,
           () -> {

@@ -254,7 +254,7 @@ public final class PeerNetwork {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            Sockets.configureChannel(channel);
+            Sockets.configureChannel(channel, tls != null);
             proxy.ifPresent(
                 proxyAddress -> channel.pipeline().addLast(createProxyHandler(proxyAddress)));
             if (tls != null) {

@@ -1,0 +1,41 @@
+package io.lineal.net;
+
+import java.util.concurrent.Executor;
+
+/**
+ * An event loop that, under load, works in cycles: it polls its sockets, sends its requests, awaits
+ * their replies, writes its output once, and sleeps. Only for the loop's thread.
+ */
+public interface PacedLoop {
+  /** Returns true while the loop works in cycles, so that a caller needs no pause of its own. */
+  boolean isPaced();
+
+  /**
+   * Runs {@code task} once the first poll of a cycle has been processed. If the loop is not paced,
+   * that is at the end of this pass.
+   */
+  void runAtCycleStart(Runnable task);
+
+  /**
+   * While {@code awaited} is true, the loop wakes for input, and holds its output for one cycle.
+   */
+  void setReplyAwaited(boolean awaited);
+
+  /** Returns a loop that is never paced, and passes its tasks to {@code executor}. */
+  static PacedLoop createUnpaced(Executor executor) {
+    return new PacedLoop() {
+      @Override
+      public boolean isPaced() {
+        return false;
+      }
+
+      @Override
+      public void runAtCycleStart(Runnable task) {
+        executor.execute(task);
+      }
+
+      @Override
+      public void setReplyAwaited(boolean awaited) {}
+    };
+  }
+}
