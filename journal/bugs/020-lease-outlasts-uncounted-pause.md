@@ -35,8 +35,9 @@ The clock is raised to an offset, not by an amount, so the partitions and sites 
 **Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../../docs/performance.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.
 A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
+In 0.3.0 a [fence check](../read-path.md) has replaced that commit, and the wait is gone.
 
-**Tests.** `ClockScenarioTest.leaderLosesItsLeaseInASuspensionThatNoClockCounts`, `masterRefusesAWriteThatAReplacedLeaderForwards`, `siteForwardsNoWriteThatExpiredInASuspensionThatNoClockCounts` and `uncountedSuspensionAdvancesOnlyItsOwnSiteAndOnlyOnce`.
+**Tests.** `ClockScenarioTest.leaderAnswersNoStaleReadAfterASuspensionThatNoClockCounts`, `masterRefusesAWriteThatAReplacedLeaderForwards`, `siteForwardsNoWriteThatExpiredInASuspensionThatNoClockCounts` and `uncountedSuspensionAdvancesOnlyItsOwnSiteAndOnlyOnce`.
 
 **Scripted scenarios that passed by chance.** The barriers changed the order of the simulator's random numbers, and four scenarios failed. On the unchanged code they also failed with other seeds.
 

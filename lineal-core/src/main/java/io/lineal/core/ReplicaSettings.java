@@ -11,8 +11,6 @@ import java.time.Duration;
  * @param node this node's cluster-wide ID
  * @param startId a random number, drawn anew each time the replica starts
  * @param suspicionTimeout the silence after which a standby fences its leader
- * @param leaseDuration how long this leader's successor waits after it has fenced the log (F3). A
- *     leader logs it, so the nodes of a site may have different values
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
  * @param memoryLimits the memory for requests and for messages in flight
@@ -33,7 +31,6 @@ public record ReplicaSettings(
     int partitionCount,
     long startId,
     Duration suspicionTimeout,
-    Duration leaseDuration,
     Duration appendInterval,
     long historyBytes,
     MemoryLimits memoryLimits,

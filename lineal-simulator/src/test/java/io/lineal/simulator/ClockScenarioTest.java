@@ -36,12 +36,12 @@ class ClockScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void suspendedLeaderLosesItsLease() {
+  void suspendedLeaderAnswersNoStaleRead() {
     checkReadAtResumedLeader(SimulatedProcess::resume);
   }
 
   @Test
-  void leaderLosesItsLeaseInASuspensionThatNoClockCounts() {
+  void leaderAnswersNoStaleReadAfterASuspensionThatNoClockCounts() {
     checkReadAtResumedLeader(SimulatedProcess::resumeWithStoppedWallClock);
   }
 

@@ -18,7 +18,6 @@ record Configuration(
     List<Integer> replicaCounts,
     boolean importsByValue,
     Duration suspicionTimeout,
-    Duration leaseDuration,
     long historyBytes,
     long memoryBytes,
     long retentionBytes,
@@ -40,7 +39,6 @@ record Configuration(
       List<Integer> replicaCounts,
       boolean importsByValue,
       Duration suspicionTimeout,
-      Duration leaseDuration,
       long historyBytes,
       long memoryBytes,
       long retentionBytes,
@@ -50,7 +48,6 @@ record Configuration(
         replicaCounts,
         importsByValue,
         suspicionTimeout,
-        leaseDuration,
         historyBytes,
         memoryBytes,
         retentionBytes,
@@ -63,7 +60,6 @@ record Configuration(
       List<Integer> replicaCounts,
       boolean importsByValue,
       Duration suspicionTimeout,
-      Duration leaseDuration,
       long historyBytes,
       long memoryBytes,
       long retentionBytes,
@@ -74,7 +70,6 @@ record Configuration(
         replicaCounts,
         importsByValue,
         suspicionTimeout,
-        leaseDuration,
         historyBytes,
         memoryBytes,
         retentionBytes,
@@ -90,7 +85,6 @@ record Configuration(
         replicaCounts,
         importsByValue,
         suspicionTimeout,
-        leaseDuration,
         historyBytes,
         memoryBytes,
         retentionBytes,
@@ -106,7 +100,6 @@ record Configuration(
         replicaCounts,
         /* importsByValue= */ false,
         suspicionTimeout,
-        leaseDuration,
         historyBytes,
         memoryBytes,
         retentionBytes,
@@ -122,7 +115,6 @@ record Configuration(
         replicaCounts,
         importsByValue,
         suspicionTimeout,
-        leaseDuration,
         historyBytes,
         memoryBytes,
         retentionBytes,
@@ -146,7 +138,6 @@ record Configuration(
         replicaCounts,
         environment.drawBoolean(0.9),
         Duration.ofMillis(environment.drawElement(List.of(120, 250, 250))),
-        Duration.ofMillis(environment.drawElement(List.of(150, 150, 600))),
         environment.drawElement(List.of(1000L, 5000L, 1L << 20)),
         environment.drawBoolean(0.15) ? environment.drawElement(List.of(4000L, 40_000L)) : 1L << 30,
         retentionBytes,
@@ -165,7 +156,7 @@ record Configuration(
 
   /** The only partition is 0, so the lowest site is the default insert site. */
   ReplicaSettings createSettings(
-      int site, SiteSet configuredSites, int node, long startId, Duration nodeLease, long queueId) {
+      int site, SiteSet configuredSites, int node, long startId, long queueId) {
     return new ReplicaSettings(
         site,
         configuredSites,
@@ -174,7 +165,6 @@ record Configuration(
         /* partitionCount= */ 1,
         startId,
         suspicionTimeout,
-        nodeLease,
         APPEND_INTERVAL,
         historyBytes,
         new MemoryLimits(memoryBytes),

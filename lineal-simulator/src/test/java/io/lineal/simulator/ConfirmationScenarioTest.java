@@ -19,7 +19,6 @@ class ConfirmationScenarioTest {
         Collections.nCopies(siteCount, 2),
         /* importsByValue= */ true,
         /* suspicionTimeout= */ Duration.ofMillis(250),
-        /* leaseDuration= */ Duration.ofMillis(150),
         /* historyBytes= */ 1 << 20,
         /* memoryBytes= */ 1L << 30,
         /* retentionBytes= */ 1 << 20,

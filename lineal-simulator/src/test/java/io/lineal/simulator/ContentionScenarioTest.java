@@ -33,7 +33,6 @@ class ContentionScenarioTest extends ScriptedScenario {
             List.of(1, 1, 1, 1, 1),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 16 << 20,
             /* memoryBytes= */ 8L << 20,
             /* retentionBytes= */ 100 << 20,

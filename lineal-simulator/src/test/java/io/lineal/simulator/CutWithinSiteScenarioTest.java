@@ -20,7 +20,6 @@ class CutWithinSiteScenarioTest {
               replicaCounts,
               /* importsByValue= */ true,
               /* suspicionTimeout= */ Duration.ofMillis(250),
-              /* leaseDuration= */ Duration.ofMillis(150),
               /* historyBytes= */ 4000,
               /* memoryBytes= */ 1L << 30,
               /* retentionBytes= */ 1 << 20,

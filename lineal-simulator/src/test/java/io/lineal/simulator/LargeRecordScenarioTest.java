@@ -27,7 +27,6 @@ class LargeRecordScenarioTest extends ScriptedScenario {
             List.of(2),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 1 << 20,
             MEMORY_BYTES,
             /* retentionBytes= */ 100 << 20,

@@ -25,7 +25,6 @@ class LoneSiteDisputeScenarioTest extends ScriptedScenario {
             List.of(3),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 4000,
             /* memoryBytes= */ 1L << 30,
             /* retentionBytes= */ 1 << 20,

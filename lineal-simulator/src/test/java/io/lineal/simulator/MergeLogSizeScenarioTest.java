@@ -24,7 +24,6 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
             List.of(2, 2, 2),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 4000,
             /* memoryBytes= */ 1L << 30,
             /* retentionBytes= */ MAX_LOG_BYTES / 8,

@@ -16,7 +16,6 @@ import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,7 +39,6 @@ final class Node {
   private PartitionReplica replica;
   private final SequenceVector lostCheckpointCursor;
   private List<Integer> localPlacement;
-  private Duration leaseDuration;
   private boolean stopping;
   private boolean isSuspect;
   private boolean onLeadingSide;
@@ -58,7 +56,6 @@ final class Node {
     this.site = site;
     this.lostCheckpointCursor = new SequenceVector(cluster.getSiteCount());
     this.localPlacement = cluster.getNodeIds(site);
-    this.leaseDuration = cluster.configuration.leaseDuration();
     start();
   }
 
@@ -105,7 +102,6 @@ final class Node {
                 cluster.getConfiguredSites().with(site),
                 id,
                 environment.random.nextLong(),
-                leaseDuration,
                 cluster.getQueueId(site)),
             process,
             new NodeTransport(),
@@ -248,11 +244,6 @@ final class Node {
     if (busyNanos > 0) {
       process.occupyThread(busyNanos);
     }
-  }
-
-  /** Takes effect at the next start. */
-  void setLeaseDuration(Duration duration) {
-    leaseDuration = duration;
   }
 
   PartitionReplica getReplica() {

@@ -21,7 +21,6 @@ abstract class PurgeScenario extends ScriptedScenario {
                 List.of(2, 2, 2),
                 importsByValue,
                 /* suspicionTimeout= */ Duration.ofMillis(250),
-                /* leaseDuration= */ Duration.ofMillis(150),
                 /* historyBytes= */ 500,
                 /* memoryBytes= */ 1L << 30,
                 retentionBytes,

@@ -26,7 +26,6 @@ class RecordCheckScenarioTest extends ScriptedScenario {
             List.of(2, 2),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 16 << 20,
             /* memoryBytes= */ 1L << 30,
             /* retentionBytes= */ 100 << 20,

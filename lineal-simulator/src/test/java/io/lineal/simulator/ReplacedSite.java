@@ -129,12 +129,7 @@ final class ReplacedSite {
     Replica replica =
         new PartitionReplica(
             configuration.createSettings(
-                0,
-                cluster.getActiveSites().with(0),
-                id,
-                environment.random.nextLong(),
-                configuration.leaseDuration(),
-                queueId),
+                0, cluster.getActiveSites().with(0), id, environment.random.nextLong(), queueId),
             process,
             new OneWayTransport(id),
             log.connect(process),

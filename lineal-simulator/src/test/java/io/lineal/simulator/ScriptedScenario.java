@@ -57,7 +57,6 @@ abstract class ScriptedScenario {
         List.of(2, 2, 2),
         importsByValue,
         /* suspicionTimeout= */ Duration.ofMillis(250),
-        /* leaseDuration= */ Duration.ofMillis(150),
         /* historyBytes= */ 4000,
         /* memoryBytes= */ 1L << 30,
         retentionBytes,

@@ -102,7 +102,6 @@ class SlowLinkScenarioTest {
               List.of(1, 1, 1),
               /* importsByValue= */ true,
               /* suspicionTimeout= */ Duration.ofMillis(250),
-              /* leaseDuration= */ Duration.ofMillis(150),
               /* historyBytes= */ 1 << 20,
               /* memoryBytes= */ 1L << 30,
               /* retentionBytes= */ copies ? 4 << 20 : 200 << 20,

@@ -31,7 +31,6 @@ class SlowStandbyScenarioTest extends ScriptedScenario {
             List.of(2, 1),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofSeconds(1),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 200 << 10,
             /* memoryBytes= */ 400 << 10,
             /* retentionBytes= */ 100 << 20,

@@ -23,7 +23,6 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
                 List.of(2, 2, 2),
                 /* importsByValue= */ false,
                 /* suspicionTimeout= */ Duration.ofMillis(250),
-                /* leaseDuration= */ Duration.ofMillis(150),
                 /* historyBytes= */ 4000,
                 /* memoryBytes= */ 1L << 30,
                 /* retentionBytes= */ 1 << 26,

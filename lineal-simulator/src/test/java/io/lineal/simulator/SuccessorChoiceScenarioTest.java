@@ -17,7 +17,6 @@ class SuccessorChoiceScenarioTest extends ScriptedScenario {
             List.of(2, 2, 2, 2),
             /* importsByValue= */ true,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 4000,
             /* memoryBytes= */ 1L << 30,
             /* retentionBytes= */ 1 << 20,

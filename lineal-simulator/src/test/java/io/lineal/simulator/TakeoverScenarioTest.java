@@ -33,7 +33,6 @@ class TakeoverScenarioTest extends ScriptedScenario {
             List.of(2, 2, 2, 2, 2),
             /* importsByValue= */ false,
             /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 1 << 20,
             /* memoryBytes= */ 1L << 30,
             /* retentionBytes= */ 1 << 20,

@@ -302,7 +302,6 @@ final class StoredPartitionTest {
             1,
             unused,
             unused,
-            unused,
             0,
             new MemoryLimits(0),
             /* copyBytesPerSecond= */ 1 << 30,

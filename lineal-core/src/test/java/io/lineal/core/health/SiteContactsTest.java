@@ -159,7 +159,6 @@ class SiteContactsTest {
         startId,
         unused,
         unused,
-        unused,
         0,
         new MemoryLimits(0),
         0,

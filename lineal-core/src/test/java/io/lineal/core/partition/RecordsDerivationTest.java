@@ -178,7 +178,6 @@ class RecordsDerivationTest {
         /* partitionCount= */ 1,
         /* startId= */ 1,
         /* suspicionTimeout= */ duration,
-        /* leaseDuration= */ duration,
         /* appendInterval= */ duration,
         /* historyBytes= */ byteCount,
         new MemoryLimits(byteCount),

@@ -91,7 +91,6 @@ public record ReplicaEnvironment(
         config.partitionCount(),
         RANDOM.nextLong(),
         settings.suspicionTimeout(),
-        settings.leaseDuration(),
         settings.appendInterval(),
         settings.historyBytes() / localReplicaCount,
         new MemoryLimits(memoryBytes / localReplicaCount),
