@@ -3,7 +3,7 @@ package io.lineal.cluster;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
-import io.lineal.server.process.ThreadScheduling;
+import io.lineal.queue.net.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

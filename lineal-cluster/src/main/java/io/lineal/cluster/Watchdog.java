@@ -1,7 +1,7 @@
 package io.lineal.cluster;
 
+import io.lineal.queue.net.ThreadScheduling;
 import io.lineal.server.process.JvmOptions;
-import io.lineal.server.process.ThreadScheduling;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.queue.net.ThreadScheduling;
 import io.lineal.server.process.JvmOptions;
-import io.lineal.server.process.ThreadScheduling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

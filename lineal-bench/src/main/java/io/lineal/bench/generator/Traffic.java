@@ -7,7 +7,7 @@ import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.CpuPlan;
-import io.lineal.server.process.ThreadScheduling;
+import io.lineal.queue.net.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

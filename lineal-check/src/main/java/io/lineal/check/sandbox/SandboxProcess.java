@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.JavaCommand;
+import io.lineal.queue.net.ThreadScheduling;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
-import io.lineal.server.process.ThreadScheduling;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.Units;
-import io.lineal.server.process.ThreadScheduling;
+import io.lineal.queue.net.ThreadScheduling;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.ServerSocketChannel;

@@ -47,10 +47,7 @@ public final class LedgerServer implements Closeable {
   private static final long MAX_UNSENT_BYTES = 3L * LedgerMessageCodec.MAX_FRAME_BYTES;
 
   private final EventLoop loop = Channels.createLoop("ledger-io");
-
-  /** Serves the connections of fence checks, which must not wait for the syncs of {@link #loop}. */
-  private final EventLoop checkLoop = Channels.createLoop("ledger-check");
-
+  private final CheckLoops checkLoops = new CheckLoops(SILENCE_TIMEOUT_SECONDS);
   private final ExecutorService readPool = createPool("ledger-read-");
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
@@ -149,27 +146,10 @@ public final class LedgerServer implements Closeable {
     }
   }
 
-  /** Removes the handlers that have tasks on {@link #loop}, which would run on the wrong thread. */
-  private void moveToCheckLoop(Channel channel) {
-    channel.pipeline().remove(FlushConsolidationHandler.class);
-    channel.pipeline().remove(ReadTimeoutHandler.class);
-    channel
-        .deregister()
-        .addListener(
-            _ ->
-                checkLoop
-                    .register(channel)
-                    .addListener(
-                        _ ->
-                            channel
-                                .pipeline()
-                                .addFirst(new ReadTimeoutHandler(SILENCE_TIMEOUT_SECONDS))));
-  }
-
   @Override
   public void close() {
     Channels.stopLoop(loop);
-    Channels.stopLoop(checkLoop);
+    checkLoops.close();
     readPool.shutdown();
     recoveryPool.shutdown();
   }
@@ -212,7 +192,8 @@ public final class LedgerServer implements Closeable {
         scheduleSync();
       } else if (!moved && session.isReservedForChecks()) {
         moved = true;
-        moveToCheckLoop(channel);
+        channel.pipeline().remove(FlushConsolidationHandler.class);
+        checkLoops.adoptChannel(channel);
       }
     }
 

@@ -55,6 +55,7 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
   private final CompletableFuture<Boolean> firstCommit = new CompletableFuture<>();
   private final CompletableFuture<Boolean> checkFailure = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+  private volatile String replyThreadName = "";
   private @Nullable NodeTls tls;
   private Path directory;
   private int port;
@@ -106,8 +107,17 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
             new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
             store,
             () -> createHello(HOST + ":" + port),
-            diskIds::get,
+            this::getDiskIds,
             tls);
+  }
+
+  /** The node calls this before each reply. */
+  private Map<String, Long> getDiskIds() {
+    String threadName = Thread.currentThread().getName();
+    if (threadName.startsWith("ledger-check")) {
+      replyThreadName = threadName;
+    }
+    return diskIds.get();
   }
 
   private void stopNode() throws IOException {
@@ -211,6 +221,20 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
     assertThat(filler.isAlive()).isTrue();
     stallEnd.complete(true);
     filler.join();
+  }
+
+  @Test
+  void answersOnEachCpuToWhichTheClientIsPinned() throws Exception {
+    List<Integer> cpus = ThreadScheduling.getProcessCpus();
+    for (int cpu : List.of(cpus.getFirst(), cpus.getLast(), cpus.getFirst())) {
+      loop.submit(() -> ThreadScheduling.setCpus(ThreadScheduling.CURRENT_THREAD, List.of(cpu)))
+          .get();
+      for (int count = 0; count < 300; count++) {
+        awaitCheck();
+      }
+
+      assertThat(replyThreadName).startsWith("ledger-check-cpu" + cpu + "-");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.server.process;
 
+import io.lineal.queue.net.ThreadScheduling;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

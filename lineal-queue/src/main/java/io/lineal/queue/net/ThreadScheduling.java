@@ -1,4 +1,4 @@
-package io.lineal.server.process;
+package io.lineal.queue.net;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -73,7 +73,7 @@ public final class ThreadScheduling {
   /**
    * Returns false if the thread has exited, or if this would raise its priority without privilege.
    */
-  static boolean setNiceness(int threadId, int niceness) {
+  public static boolean setNiceness(int threadId, int niceness) {
     try {
       return (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceness) == 0;
     } catch (Throwable e) {
