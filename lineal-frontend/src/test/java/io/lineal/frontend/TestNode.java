@@ -1,5 +1,6 @@
 package io.lineal.frontend;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.awaitility.Awaitility.await;
@@ -21,7 +22,9 @@ import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Slots;
@@ -336,6 +339,10 @@ public final class TestNode implements NodeView, AutoCloseable {
   @Override
   public void submitRead(ReadRequest request, Responder responder) {
     ReadOptions options = ReadOptions.of(request.level()).withMinVersion(request.minVersion());
+    if (request.level() == ReadLevel.LATEST) {
+      confirmRead(request, options, responder);
+      return;
+    }
     byte[] record = site.readEncoding(request.key(), options).clone();
     if (hidesRecords) {
       record = RecordFormat.createHeader(RecordFormat.getVersion(record, 0), 0);
@@ -348,6 +355,20 @@ public final class TestNode implements NodeView, AutoCloseable {
       // A replica reuses the array for its next reply.
       Arrays.fill(record, (byte) -1);
     }
+  }
+
+  /** Asks the site as a leader asks the master, so that a test can delay or fail the read. */
+  private void confirmRead(ReadRequest request, ReadOptions options, Responder responder) {
+    long remainingNanos = request.deadlineNanos() - DeadlineClock.SYSTEM.getNanos();
+    Duration timeout = Duration.ofNanos(Math.max(remainingNanos, MILLISECONDS.toNanos(1)));
+    var _ =
+        site.getAsync(request.key(), options.withTimeout(timeout))
+            .whenComplete(
+                (record, failure) -> {
+                  byte[] bytes = failure == null ? record.getEncoding() : Bytes.EMPTY;
+                  Status status = failure == null ? Status.OK : Status.DEADLINE_EXCEEDED;
+                  responder.respond(request.requestId(), status, 0, bytes, bytes.length);
+                });
   }
 
   @Override

@@ -17,8 +17,8 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** The latency and the failures of one protocol's record operations. */
 public final class RequestTimers {
@@ -70,33 +70,30 @@ public final class RequestTimers {
   }
 
   /**
-   * Like {@link #measure}, but only counts a read that has been answered already. Timing it would
-   * cost a tenth of its CPU time (journal/frontend-read-path.md).
+   * Counts a read that was answered without waiting. Timing it would cost a tenth of its CPU time
+   * (journal/frontend-read-path.md).
    */
-  public <T> CompletableFuture<T> measureRead(long startNanos, CompletableFuture<T> result) {
-    if (result.state() != Future.State.SUCCESS) {
-      return measure(Operation.READ, startNanos, result);
-    }
+  public void countImmediateRead() {
     immediateCount.increment();
-    return result;
   }
 
   /** Records an operation that started at {@code startNanos}, once it has ended. */
   public <T> CompletableFuture<T> measure(
       Operation operation, long startNanos, CompletableFuture<T> result) {
+    return result.whenComplete((_, failure) -> recordOperation(operation, startNanos, failure));
+  }
+
+  /** Records an operation that started at {@code startNanos}, and has just ended. */
+  public void recordOperation(Operation operation, long startNanos, @Nullable Throwable failure) {
+    Throwable cause = failure == null ? null : LinealException.unwrap(failure);
+    if (cause instanceof RefusedException refusal && refusal.getStatus() == Status.NOT_ORDERED) {
+      return; // T6: the operation runs again.
+    }
     Meters selected = requireNonNull(meters.get(operation));
-    return result.whenComplete(
-        (_, failure) -> {
-          if (failure != null
-              && LinealException.unwrap(failure) instanceof RefusedException refusal
-              && refusal.getStatus() == Status.NOT_ORDERED) {
-            return; // T6: the operation runs again.
-          }
-          selected.latency().record(System.nanoTime() - startNanos, NANOSECONDS);
-          if (failure != null) {
-            getFailureCounter(selected, LinealException.unwrap(failure)).increment();
-          }
-        });
+    selected.latency().record(System.nanoTime() - startNanos, NANOSECONDS);
+    if (cause != null) {
+      getFailureCounter(selected, cause).increment();
+    }
   }
 
   private static Counter getFailureCounter(Meters meters, Throwable failure) {

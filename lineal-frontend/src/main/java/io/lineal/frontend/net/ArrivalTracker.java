@@ -152,6 +152,9 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
    * They are charged as after a long suspension.
    */
   void recordReply(Arrival arrival) {
+    if (!suspended && readNanos - readRequestedNanos > REFILL_NANOS) {
+      return; // The common case needs no clock.
+    }
     long nowNanos = DeadlineClock.SYSTEM.getNanos();
     if (nowNanos - arrival.earliestNanos() < PipeliningHandler.PIPELINE_TIMEOUT.toNanos()
         || (!suspended && nowNanos - readRequestedNanos > REFILL_NANOS)

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +45,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
    */
   protected static final Duration PIPELINE_TIMEOUT = Duration.ofMillis(1800);
 
-  private final class Exchange {
+  /** A bulk load waits for a round trip to the insert site of most keys. */
+  private static final int BULK_WINDOW_FACTOR = 4;
+
+  private final class Exchange implements BiConsumer<R, @Nullable Throwable> {
+    final ChannelHandlerContext context;
     final Q request;
     final Arrival arrival;
     final ResultBudget results;
@@ -56,11 +61,24 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
     @Nullable ByteBuf reply;
 
-    Exchange(Q request, Arrival arrival, long chargedBytes) {
+    Exchange(ChannelHandlerContext context, Q request, Arrival arrival, long chargedBytes) {
+      this.context = context;
       this.request = request;
       this.arrival = arrival;
       this.chargedBytes = chargedBytes;
       this.results = new ResultBudget(guard, chargedBytes);
+    }
+
+    @Override
+    public void accept(R result, @Nullable Throwable failure) {
+      handleOutcome(context, this, result, failure);
+    }
+  }
+
+  private record Release(ConnectionGuard guard, long bytes) implements ChannelFutureListener {
+    @Override
+    public void operationComplete(ChannelFuture write) {
+      guard.release(bytes);
     }
   }
 
@@ -77,6 +95,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private long drainStartNanos;
   private boolean closed;
   private boolean advanceScheduled;
+  private @Nullable Runnable advanceTask;
   private @Nullable EventLoop nextEventLoop;
   private boolean moving;
 
@@ -205,7 +224,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
         return;
       }
     }
-    waiting.add(new Exchange(request, arrival, guard.claimInput()));
+    waiting.add(new Exchange(context, request, arrival, guard.claimInput()));
     if (isLast(request)) {
       finishing = true;
       guard.discardInput();
@@ -284,8 +303,15 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private void scheduleAdvance(ChannelHandlerContext context) {
     if (!advanceScheduled) {
       advanceScheduled = true;
-      context.executor().execute(() -> advancePipeline(context));
+      context.executor().execute(getAdvanceTask(context));
     }
+  }
+
+  private Runnable getAdvanceTask(ChannelHandlerContext context) {
+    if (advanceTask == null) {
+      advanceTask = () -> advancePipeline(context);
+    }
+    return advanceTask;
   }
 
   private void advancePipeline(ChannelHandlerContext context) {
@@ -314,7 +340,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     // Netty's epoll transport fails a channel that resumes reading after the end of its input.
     if (!((DuplexChannel) context.channel()).isInputShutdown()) {
       readAhead.updateState(
-          context.channel(), !waiting.isEmpty(), isBulk(), () -> scheduleAdvance(context));
+          context.channel(), !waiting.isEmpty(), isBulk(), getAdvanceTask(context));
       setReading(context, waiting.isEmpty() || readAhead.mayRead(context.channel()));
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
@@ -358,7 +384,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       started = true;
       var _ =
           execute(exchange.request, exchange.sequence, exchange.arrival, exchange.results)
-              .whenComplete((reply, failure) -> handleOutcome(context, exchange, reply, failure));
+              .whenComplete(exchange);
     }
     return started;
   }
@@ -369,7 +395,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       return waiting.remove();
     }
     head.repeatCount--;
-    return new Exchange(head.request, head.arrival, 0);
+    return new Exchange(head.context, head.request, head.arrival, 0);
   }
 
   /** Replies are in order, so a request that can get none must close its connection. */
@@ -391,7 +417,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** While memory is scarce, a connection runs one request at a time. */
   private boolean hasWindowRoom() {
     return running.isEmpty()
-        || (running.size() < windowSize && !guard.isBudgetLow() && mayStartRequest());
+        || (running.size() < (isBulk() ? BULK_WINDOW_FACTOR : 1) * windowSize
+            && !guard.isBudgetLow()
+            && mayStartRequest());
   }
 
   private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
@@ -428,8 +456,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       if (isNextReplyReady()) {
         var _ = context.write(head.reply, context.voidPromise());
       } else {
-        long chargedBytes = batchBytes;
-        context.write(head.reply).addListener(_ -> guard.release(chargedBytes));
+        context.write(head.reply).addListener(new Release(guard, batchBytes));
       }
       handleReplySent(head.sequence, head.arrival);
     }

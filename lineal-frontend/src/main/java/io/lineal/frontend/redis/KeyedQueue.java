@@ -1,75 +1,77 @@
 package io.lineal.frontend.redis;
 
 import io.lineal.protocol.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs asynchronous tasks that share a key one at a time, in submission order. Thread-safe. Its
- * size is bounded by the windows of the connections that submit to it.
+ * Runs the asynchronous tasks of one connection that share a key one at a time, in submission
+ * order. Confined to the connection's event loop.
  */
 final class KeyedQueue {
-  private final Map<Key, CompletableFuture<?>> lastTasks = new ConcurrentHashMap<>();
-  private final Executor executor;
+  /** {@link #run} starts a task, which must then be passed to {@link #finish}. */
+  abstract static class Task implements Runnable {
+    final List<Key> keys;
+    private int predecessorCount;
+    private @Nullable List<Task> successors;
 
-  /** Creates a queue that starts a task on {@code executor} if the task had to wait. */
-  KeyedQueue(Executor executor) {
-    this.executor = executor;
-  }
-
-  /**
-   * Submits {@code task}. The result is an error reply if the task fails, and never fails itself.
-   */
-  synchronized CompletableFuture<Reply> submit(
-      List<Key> keys, Supplier<CompletableFuture<Reply>> task) {
-    CompletableFuture<?> predecessors = findPredecessors(keys);
-    CompletableFuture<Reply> result =
-        predecessors == null
-            ? runTask(task)
-            : predecessors.thenComposeAsync(_ -> runTask(task), executor);
-    // Most reads end inside the call, and never touch the map.
-    if (!result.isDone()) {
-      keys.forEach(key -> lastTasks.put(key, result));
-      var _ = result.thenRun(() -> keys.forEach(key -> lastTasks.remove(key, result)));
+    Task(List<Key> keys) {
+      this.keys = keys;
     }
-    return result;
-  }
 
-  /** Returns true if a task on {@code key} would have to wait. */
-  boolean isBusy(Key key) {
-    return lastTasks.containsKey(key);
-  }
-
-  /** The result is an error reply if {@code task} fails. */
-  static CompletableFuture<Reply> runTask(Supplier<CompletableFuture<Reply>> task) {
-    try {
-      CompletableFuture<Reply> result = task.get();
-      return result.state() == Future.State.SUCCESS
-          ? result
-          : result.exceptionally(Errors::toReply);
-    } catch (RuntimeException failure) {
-      return CompletableFuture.completedFuture(Errors.toReply(failure));
+    private void addSuccessor(Task task) {
+      if (successors == null) {
+        successors = new ArrayList<>(1);
+      }
+      // Many keys can share a predecessor.
+      if (successors.isEmpty() || !successors.getLast().equals(task)) {
+        successors.add(task);
+        task.predecessorCount++;
+      }
     }
   }
 
-  private @Nullable CompletableFuture<?> findPredecessors(List<Key> keys) {
-    if (keys.size() <= 1) {
-      return keys.isEmpty() ? null : lastTasks.get(keys.getFirst());
+  private final Map<Key, Task> lastTasks = new HashMap<>();
+  private final Executor eventLoop;
+
+  KeyedQueue(Executor eventLoop) {
+    this.eventLoop = eventLoop;
+  }
+
+  /** Starts {@code task} inside this call, unless it must wait. */
+  void submit(Task task) {
+    for (int index = 0; index < task.keys.size(); index++) {
+      Task predecessor = lastTasks.put(task.keys.get(index), task);
+      if (predecessor != null && !predecessor.equals(task)) {
+        predecessor.addSuccessor(task);
+      }
     }
-    // Many keys share a predecessor, which must not cost a future for each of them.
-    CompletableFuture<?>[] predecessors =
-        keys.stream()
-            .map(lastTasks::get)
-            .filter(Objects::nonNull)
-            .distinct()
-            .toArray(CompletableFuture<?>[]::new);
-    return predecessors.length == 0 ? null : CompletableFuture.allOf(predecessors);
+    if (task.predecessorCount == 0) {
+      task.run();
+    }
+  }
+
+  /** Starts no successor inside this call, which can run on the stack of a replica. */
+  void finish(Task task) {
+    for (int index = 0; index < task.keys.size(); index++) {
+      lastTasks.remove(task.keys.get(index), task);
+    }
+    if (task.successors != null) {
+      for (Task successor : task.successors) {
+        if (--successor.predecessorCount == 0) {
+          eventLoop.execute(successor);
+        }
+      }
+      task.successors = null;
+    }
+  }
+
+  /** Returns the task for which a new one on {@code key} would wait, if any. */
+  @Nullable Task findLastTask(Key key) {
+    return lastTasks.get(key);
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** The commands that read records. As in Redis, a hash without fields does not exist. */
 record ReadCommands(RecordService records) {
@@ -21,7 +22,7 @@ record ReadCommands(RecordService records) {
   void addTo(CommandTable table) {
     addCommand(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
     addCommand(table, "HMGET", -3, ReadCommands::getValues);
-    addCommand(table, "HGETALL", 2, (_, record) -> writer -> writeHash(writer, record));
+    addCommand(table, "HGETALL", 2, (_, record) -> new HashReply(record));
     addCommand(table, "HKEYS", 2, (_, record) -> writer -> writeList(writer, record, true, false));
     addCommand(table, "HVALS", 2, (_, record) -> writer -> writeList(writer, record, false, true));
     addCommand(table, "HLEN", 2, (_, record) -> Reply.integer(countFields(record)));
@@ -58,7 +59,24 @@ record ReadCommands(RecordService records) {
         call ->
             records
                 .read(call.caller(), call.getKey(), call.readOptions(), null)
-                .thenApply(record -> format.apply(call, record)));
+                .thenApply(new Formatter(format, call)));
+  }
+
+  /** A capturing lambda would be slower to allocate. */
+  private record Formatter(BiFunction<Invocation, VersionedRecord, Reply> format, Invocation call)
+      implements Function<VersionedRecord, Reply> {
+    @Override
+    public Reply apply(VersionedRecord record) {
+      return format.apply(call, record);
+    }
+  }
+
+  private record HashReply(VersionedRecord record) implements Reply {
+    @Override
+    public void writeTo(RespWriter writer) {
+      writer.writeMapHeader(countFields(record));
+      writeFields(writer, record, true, true);
+    }
   }
 
   private CompletableFuture<Reply> countExisting(Invocation call) {
@@ -140,11 +158,6 @@ record ReadCommands(RecordService records) {
       values.add(value == null ? Reply.NULL : Reply.bulk(value));
     }
     return Reply.array(values);
-  }
-
-  private static void writeHash(RespWriter writer, VersionedRecord record) {
-    writer.writeMapHeader(countFields(record));
-    writeFields(writer, record, true, true);
   }
 
   private static void writeList(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * repeated for every write to its keys that arrives before the refusal has been sent. The refusal
  * of a read counts too, because its retry would see those writes.
  *
- * <p>One instance serves one connection. Sequences are those of its commands. Thread-safe.
+ * <p>One instance serves one connection. Sequences are those of its commands.
  */
 final class RefusedWrites {
   /**
@@ -67,13 +67,16 @@ final class RefusedWrites {
   private final Queue<Entry> sentEntries = new ArrayDeque<>();
   private int sentKeyCount;
 
-  synchronized void add(long sequence, List<Key> keys, Reply.Refusal reply) {
+  boolean isEmpty() {
+    return unsentEntries.isEmpty() && sentEntries.isEmpty();
+  }
+
+  void add(long sequence, List<Key> keys, Reply.Refusal reply) {
     addEntry(sequence, new Entry(keys, reply, null));
   }
 
   /** Returns the refusal that the write {@code sequence} repeats, or null if it may run. */
-  synchronized Reply.@Nullable Refusal repeatRefusal(
-      long sequence, List<Key> keys, Arrival arrival) {
+  Reply.@Nullable Refusal repeatRefusal(long sequence, List<Key> keys, Arrival arrival) {
     for (Key key : keys) {
       Entry entry = entriesByKey.get(key);
       if (entry != null && entry.affectsWrite(arrival)) {
@@ -85,14 +88,14 @@ final class RefusedWrites {
   }
 
   /** Notes that the refusal of the write {@code sequence} invites its retry. */
-  synchronized void expectRetry(long sequence) {
+  void expectRetry(long sequence) {
     requireNonNull(unsentEntries.get(sequence)).origin.expectsRetry = true;
   }
 
   /**
    * Returns the refusal of a write to one of {@code keys} whose retry a read would pass, if any.
    */
-  synchronized Reply.@Nullable Refusal findRetriedRefusal(List<Key> keys, Arrival arrival) {
+  Reply.@Nullable Refusal findRetriedRefusal(List<Key> keys, Arrival arrival) {
     for (Key key : keys) {
       Entry entry = entriesByKey.get(key);
       if (entry != null && entry.origin.expectsRetry && entry.affectsWrite(arrival)) {
@@ -103,7 +106,7 @@ final class RefusedWrites {
   }
 
   /** Forgets all refusals, once every command that has arrived has its reply. */
-  synchronized void clear() {
+  void clear() {
     if (!sentEntries.isEmpty()) {
       sentEntries.clear();
       sentKeyCount = 0;
@@ -117,7 +120,7 @@ final class RefusedWrites {
   }
 
   /** Forgets the refusals that were sent before {@code arrival}, as no later write repeats them. */
-  synchronized void handleReplySent(long sequence, Arrival arrival) {
+  void handleReplySent(long sequence, Arrival arrival) {
     Entry entry = unsentEntries.remove(sequence);
     if (entry != null) {
       entry.sent = true;

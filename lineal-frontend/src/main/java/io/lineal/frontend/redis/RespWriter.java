@@ -101,9 +101,14 @@ final class RespWriter {
   }
 
   private static int putDigits(byte[] target, int index, int number) {
-    int lastIndex = number < 10 ? index : putDigits(target, index, number / 10);
-    target[lastIndex] = (byte) ('0' + number % 10);
-    return lastIndex + 1;
+    int end = index + 1;
+    for (int rest = number; rest >= 10; rest /= 10) {
+      end++;
+    }
+    for (int position = end - 1, rest = number; position >= index; position--, rest /= 10) {
+      target[position] = (byte) ('0' + rest % 10);
+    }
+    return end;
   }
 
   private static int putLineEnd(byte[] target, int index) {

@@ -32,7 +32,7 @@ final class RunningCommands {
   private int readCount;
   private int keyCount;
   private int readWindowSize = MIN_READ_WINDOW_SIZE;
-  private volatile boolean hasWritten;
+  private boolean hasWritten;
 
   void addCommand(long sequence, boolean write, List<Key> keys, boolean isRedirected) {
     int writtenSlot = write && !isRedirected ? keys.getFirst().getSlot() : NO_SLOT;
@@ -77,7 +77,7 @@ final class RunningCommands {
     }
   }
 
-  /** Returns true if a write has started since the connection was last idle. For any thread. */
+  /** Returns true if a write has started since the connection was last idle. */
   boolean hasWritten() {
     return hasWritten;
   }

@@ -2,11 +2,10 @@ package io.lineal.frontend.redis;
 
 import io.lineal.client.WriteLink;
 import io.lineal.frontend.service.LinkedWrite;
+import io.lineal.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /**
  * Consecutive writes of one connection to one key, which wait together. They are sent in rounds,
@@ -14,66 +13,65 @@ import java.util.function.Function;
  * other that is refused had no effect, nor had those behind it, so it stays for the next round.
  * Confined to the connection's event loop.
  */
-final class WriteBatch {
+final class WriteBatch extends KeyedQueue.Task {
   private static final int ROUND_GROWTH_FACTOR = 4;
 
-  private record Member(
-      Function<LinkedWrite, CompletableFuture<Reply>> action, CompletableFuture<Reply> result) {}
+  interface Member {
+    /** Must be followed by one call of {@link #endAttempt}. */
+    void startAttempt(LinkedWrite link);
 
+    boolean hasReply();
+  }
+
+  private final KeyedQueue queue;
   private final Executor eventLoop;
   private final List<Member> members = new ArrayList<>();
-  private final CompletableFuture<Reply> end = new CompletableFuture<>();
+  private int roundSize;
+  private int runningCount;
 
-  WriteBatch(Executor eventLoop) {
+  WriteBatch(List<Key> keys, KeyedQueue queue, Executor eventLoop) {
+    super(keys);
+    this.queue = queue;
     this.eventLoop = eventLoop;
   }
 
-  /** Returns the reply to a write. {@code action} may run several times, and must not fail. */
-  CompletableFuture<Reply> addWrite(Function<LinkedWrite, CompletableFuture<Reply>> action) {
-    Member member = new Member(action, new CompletableFuture<>());
-    members.add(member);
-    return member.result();
+  boolean hasStarted() {
+    return roundSize > 0;
   }
 
-  /** The result completes after all replies. */
-  CompletableFuture<Reply> runWrites() {
+  void addWrite(Member member) {
+    members.add(member);
+  }
+
+  @Override
+  public void run() {
     runRound(members.size());
-    return end;
+  }
+
+  void endAttempt() {
+    if (--runningCount == 0) {
+      eventLoop.execute(this::endRound);
+    }
   }
 
   private void runRound(int maxWriteCount) {
-    List<Member> round = members.subList(0, Math.min(maxWriteCount, members.size()));
-    List<CompletableFuture<?>> attempts = new ArrayList<>();
+    roundSize = Math.min(maxWriteCount, members.size());
+    runningCount = roundSize;
     WriteLink link = null;
-    for (Member member : round) {
+    for (Member member : members.subList(0, roundSize)) {
       link = link == null ? WriteLink.createFirst() : link.createNext();
-      boolean isFirst = !link.hasPredecessor();
-      attempts.add(
-          member
-              .action()
-              .apply(new LinkedWrite(link))
-              .thenAccept(
-                  reply -> {
-                    if (isFirst || !(reply instanceof Reply.Refusal)) {
-                      member.result().complete(reply);
-                    }
-                  }));
+      member.startAttempt(new LinkedWrite(link));
     }
-    var _ =
-        CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))
-            .thenRunAsync(() -> endRound(round), eventLoop);
   }
 
   /** A chain that breaks again and again, as at a remote master, must waste few attempts. */
-  private void endRound(List<Member> round) {
-    int sentCount = round.size();
-    round.removeIf(member -> member.result().isDone());
+  private void endRound() {
+    List<Member> round = members.subList(0, roundSize);
+    round.removeIf(Member::hasReply);
     if (members.isEmpty()) {
-      end.complete(Reply.OK);
-    } else if (round.isEmpty()) {
-      runRound(ROUND_GROWTH_FACTOR * sentCount);
+      queue.finish(this);
     } else {
-      runRound(1 + sentCount - round.size());
+      runRound(round.isEmpty() ? ROUND_GROWTH_FACTOR * roundSize : 1 + roundSize - round.size());
     }
   }
 }

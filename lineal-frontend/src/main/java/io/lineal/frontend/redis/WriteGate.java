@@ -1,18 +1,16 @@
 package io.lineal.frontend.redis;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.lineal.frontend.net.Arrival;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which commands of one connection run behind a refusal. Stock clients repeat {@code MOVED}
  * by themselves, and pass {@code REFUSED} to the application. The commands on one key must pass one
- * at a time.
+ * at a time. Confined to the event loop.
  */
 final class WriteGate {
   /** After a longer wait, the client may have sent later writes to the successor of this node. */
@@ -20,7 +18,7 @@ final class WriteGate {
 
   private final RefusedWrites refusedWrites = new RefusedWrites();
 
-  /** The last shed command whose reply is unsent, or 0. Confined to the event loop. */
+  /** The last shed command whose reply is unsent, or 0. */
   private long unsentShedSequence;
 
   private @Nullable Long shedReplyNanos;
@@ -40,51 +38,42 @@ final class WriteGate {
             && arrival.earliestNanos() - shedReplyNanos <= 0);
   }
 
-  /** Returns the reply to {@code call}. The result of {@code write} must not fail. */
-  CompletableFuture<Reply> runWrite(
-      Invocation call, long sequence, Arrival arrival, Supplier<CompletableFuture<Reply>> write) {
-    Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, call.keys(), arrival);
-    if (repeated != null) {
-      return completedFuture(selectReply(sequence, arrival, repeated));
-    }
-    return write
-        .get()
-        .thenApply(
-            reply -> {
-              if (reply instanceof Reply.Refusal refusal) {
-                refusedWrites.add(sequence, call.keys(), refusal);
-                return selectReply(sequence, arrival, refusal);
-              }
-              return reply;
-            });
+  boolean hasRefusals() {
+    return !refusedWrites.isEmpty();
   }
 
-  /**
-   * Returns the reply to a read. It must neither pass the retry of an earlier write, unless it
-   * {@code acceptsStaleData}, nor, if it is refused, let a later write replace what it has missed.
-   */
-  CompletableFuture<Reply> runRead(
-      Invocation call,
-      long sequence,
-      Arrival arrival,
-      boolean acceptsStaleData,
-      Supplier<CompletableFuture<Reply>> read) {
-    Reply.Refusal repeated =
-        acceptsStaleData ? null : refusedWrites.findRetriedRefusal(call.keys(), arrival);
-    return (repeated == null ? read.get() : CompletableFuture.<Reply>completedFuture(repeated))
-        .thenApply(
-            reply -> {
-              if (reply instanceof Reply.Refusal refusal
-                  && !call.keys().isEmpty()
-                  && refusedWrites.repeatRefusal(sequence, call.keys(), arrival) == null) {
-                refusedWrites.add(sequence, call.keys(), refusal);
-              }
-              return reply;
-            });
+  /** Returns the reply to a write that must not run, or null. */
+  @Nullable Reply repeatRefusalForWrite(List<Key> keys, long sequence, Arrival arrival) {
+    Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, keys, arrival);
+    return repeated == null ? null : selectReply(sequence, arrival, repeated);
+  }
+
+  /** Returns the reply to a read that would pass the retry of an earlier write, or null. */
+  @Nullable Reply repeatRefusalForRead(List<Key> keys, long sequence, Arrival arrival) {
+    Reply.Refusal repeated = refusedWrites.findRetriedRefusal(keys, arrival);
+    if (repeated != null) {
+      recordRefusedRead(keys, sequence, arrival, repeated);
+    }
+    return repeated;
+  }
+
+  /** Returns the reply to the write. */
+  Reply recordRefusedWrite(List<Key> keys, long sequence, Arrival arrival, Reply.Refusal refusal) {
+    refusedWrites.add(sequence, keys, refusal);
+    return selectReply(sequence, arrival, refusal);
+  }
+
+  /** A later write must not replace what the read has missed. */
+  void recordRefusedRead(List<Key> keys, long sequence, Arrival arrival, Reply.Refusal refusal) {
+    if (!keys.isEmpty() && refusedWrites.repeatRefusal(sequence, keys, arrival) == null) {
+      refusedWrites.add(sequence, keys, refusal);
+    }
   }
 
   void handleReplySent(long sequence, Arrival arrival) {
-    refusedWrites.handleReplySent(sequence, arrival);
+    if (hasRefusals()) {
+      refusedWrites.handleReplySent(sequence, arrival);
+    }
     if (sequence == unsentShedSequence) {
       unsentShedSequence = 0;
       shedReplyNanos = DeadlineClock.SYSTEM.getNanos();

@@ -1,7 +1,5 @@
 package io.lineal.frontend.service;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
@@ -9,9 +7,9 @@ import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeContext;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.Arrays;
@@ -24,11 +22,11 @@ import java.util.concurrent.CompletableFuture;
  * no record, the client takes over for the rest of the timeout, with its routing and retries.
  */
 final class LocalRead implements Responder {
-  /** A leader that cannot renew its lease must leave time for a retry at its successor. */
+  /** A leader that cannot confirm its epoch must leave time for a retry at its successor. */
   private static final long MAX_LOCAL_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** The shortest timeout that the client accepts. */
-  private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(1).toNanos();
+  /** A {@code LATEST} read may also cross the WAN, and follow a record that has moved. */
+  private static final long MAX_LATEST_NANOS = Duration.ofMillis(500).toNanos();
 
   private final NodeContext node;
   private final Key key;
@@ -48,16 +46,20 @@ final class LocalRead implements Responder {
 
   /** Reads at {@code level}, which overrides that of {@code options}. */
   static CompletableFuture<VersionedRecord> start(
-      NodeContext node, Key key, ReadOptions options, ReadLevel level, long nowNanos) {
-    long timeoutNanos = requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT).toNanos();
+      NodeContext node,
+      Key key,
+      ReadOptions options,
+      ReadLevel level,
+      long nowNanos,
+      long timeoutNanos) {
     LocalRead read = new LocalRead(node, key, options, level, nowNanos + timeoutNanos);
-    // A LATEST read may cross the WAN, which takes longer than the local attempt is allowed.
-    if (level == ReadLevel.LATEST) {
+    boolean isLatest = level == ReadLevel.LATEST;
+    int partition = Slots.getPartition(key.getSlot(), node.config().partitionCount());
+    if (isLatest && node.view().getLeader(partition) != node.self().id()) {
       read.readThroughClient();
     } else {
-      long localDeadlineNanos =
-          DeadlineClock.SYSTEM.fromMonotonicNanos(
-              nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS));
+      long localNanos = Math.min(timeoutNanos, isLatest ? MAX_LATEST_NANOS : MAX_LOCAL_NANOS);
+      long localDeadlineNanos = DeadlineClock.SYSTEM.fromMonotonicNanos(nowNanos + localNanos);
       node.view()
           .submitRead(
               new ReadRequest(0, key, localDeadlineNanos, level, options.minVersion()), read);
@@ -87,7 +89,7 @@ final class LocalRead implements Responder {
       result.completeExceptionally(new RefusedException(Status.DEADLINE_EXCEEDED));
       return;
     }
-    Duration timeout = Duration.ofNanos(Math.max(remainingNanos, MIN_TIMEOUT_NANOS));
+    Duration timeout = RecordService.toTimeout(remainingNanos);
     var _ =
         node.client()
             .getAsync(key, options.withLevel(level).withTimeout(timeout))

@@ -3,6 +3,7 @@ package io.lineal.frontend.service;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.RefusedException;
@@ -29,6 +30,8 @@ import io.lineal.security.KeyScope;
 import io.lineal.security.Right;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,19 +64,43 @@ public final class RecordService {
     if (caller.linkedWrite() != null && caller.linkedWrite().overlapsPredecessor()) {
       return failedFuture(new RefusedException(Status.NOT_ORDERED));
     }
-    Duration timeout =
-        findRemainingTimeout(computeDeadline(caller.readStartNanos(), requested.timeout()));
-    long now = System.nanoTime();
-    if (timeout == null) {
-      return timers.measureRead(now, failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED)));
+    long timeoutNanos =
+        computeRemainingNanos(
+            caller.readStartNanos(), requested.timeout(), DeadlineClock.SYSTEM.getNanos());
+    long nowNanos = System.nanoTime();
+    CompletableFuture<VersionedRecord> read;
+    if (timeoutNanos <= 0) {
+      read = failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED));
+    } else if (session == null) {
+      read = startRead(caller, key, requested, nowNanos, timeoutNanos);
+    } else {
+      read = startSessionRead(caller, key, requested, session, nowNanos, timeoutNanos);
     }
-    ReadOptions options = requested.withTimeout(timeout);
-    return timers.measureRead(
-        now,
-        (session == null
-                ? startRead(caller, key, options, now)
-                : startSessionRead(caller, key, options, session, now))
-            .thenApply(caller::admitRecord));
+    return read.handle(new ReadCompletion(timers, caller, nowNanos, read.isDone()));
+  }
+
+  /** Admits and measures a read in one stage, and without a lambda, which is slow to allocate. */
+  private record ReadCompletion(
+      RequestTimers timers, Caller caller, long startNanos, boolean isImmediate)
+      implements BiFunction<VersionedRecord, @Nullable Throwable, VersionedRecord> {
+    @Override
+    public VersionedRecord apply(VersionedRecord record, @Nullable Throwable failure) {
+      try {
+        if (failure != null) {
+          throw new CompletionException(LinealException.unwrap(failure));
+        }
+        VersionedRecord admitted = caller.admitRecord(record);
+        if (isImmediate) {
+          timers.countImmediateRead();
+        } else {
+          timers.recordOperation(Operation.READ, startNanos, null);
+        }
+        return admitted;
+      } catch (RuntimeException refusal) {
+        timers.recordOperation(Operation.READ, startNanos, refusal);
+        throw refusal;
+      }
+    }
   }
 
   /** Returns the level at which {@link #read} reads without a session. */
@@ -86,15 +113,15 @@ public final class RecordService {
    * identity.
    */
   private CompletableFuture<VersionedRecord> startRead(
-      Caller caller, Key key, ReadOptions options, long nowNanos) {
+      Caller caller, Key key, ReadOptions options, long nowNanos, long timeoutNanos) {
     ReadLevel level = selectReadLevel(caller.policy(), options);
     SharedRead shared = caller.sharedRead();
     return shared == null
-        ? LocalRead.start(node, key, options, level, nowNanos)
+        ? LocalRead.start(node, key, options, level, nowNanos, timeoutNanos)
         : shared.startOrJoinRead(
             level,
             options.minVersion(),
-            () -> LocalRead.start(node, key, options, level, nowNanos),
+            () -> LocalRead.start(node, key, options, level, nowNanos, timeoutNanos),
             () -> countJoinedRead(new ReadRequest(0, key, 0, level, options.minVersion())));
   }
 
@@ -104,7 +131,12 @@ public final class RecordService {
   }
 
   private CompletableFuture<VersionedRecord> startSessionRead(
-      Caller caller, Key key, ReadOptions options, Session session, long nowNanos) {
+      Caller caller,
+      Key key,
+      ReadOptions options,
+      Session session,
+      long nowNanos,
+      long timeoutNanos) {
     RuntimeException refusal = session.findRefusal();
     if (refusal != null) {
       return failedFuture(refusal);
@@ -113,9 +145,10 @@ public final class RecordService {
     ReadOptions constrained = token.constrainRead(key, options);
     if (options.level() == ReadLevel.MONOTONIC && constrained.level() == ReadLevel.LATEST) {
       // R2: the client also waits until this site has the version that the master returned.
-      return session.getAsync(key, options);
+      return session.getAsync(key, options.withTimeout(toTimeout(timeoutNanos)));
     }
-    CompletableFuture<VersionedRecord> read = startRead(caller, key, constrained, nowNanos);
+    CompletableFuture<VersionedRecord> read =
+        startRead(caller, key, constrained, nowNanos, timeoutNanos);
     if (options.level() == ReadLevel.ANY) {
       return read;
     }
@@ -139,17 +172,21 @@ public final class RecordService {
     caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
     int siteCount = selectSiteCount(caller, write);
-    long deadlineNanos = computeDeadline(caller.writeStartNanos(), write.getTimeout());
-    Duration timeout = findRemainingTimeout(deadlineNanos);
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    long timeoutNanos =
+        computeRemainingNanos(caller.writeStartNanos(), write.getTimeout(), nowNanos);
     Write linked = caller.linkedWrite() == null ? write : caller.linkedWrite().applyLink(write);
     return timers.measure(
         Operation.WRITE,
         System.nanoTime(),
-        timeout == null
+        timeoutNanos <= 0
             ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
             : writer.writeAsync(
                 key,
-                linked.withSiteCount(siteCount).withTimeout(timeout).withDeadline(deadlineNanos)));
+                linked
+                    .withSiteCount(siteCount)
+                    .withTimeout(toTimeout(timeoutNanos))
+                    .withDeadline(nowNanos + timeoutNanos)));
   }
 
   /** Returns true if every node knows the links and the conditions of this release. */
@@ -162,21 +199,17 @@ public final class RecordService {
     return getConsistency(caller.policy()).selectSiteCount(write.getSiteCount());
   }
 
-  /** Returns the end of a timeout that began at {@code startNanos}, on the deadline clock. */
-  private static long computeDeadline(long startNanos, @Nullable Duration timeout) {
+  /** Returns the rest of a timeout that began at {@code startNanos}, on the deadline clock. */
+  private static long computeRemainingNanos(
+      long startNanos, @Nullable Duration timeout, long nowNanos) {
     long timeoutNanos = requireNonNullElse(timeout, Limits.DEFAULT_TIMEOUT).toNanos();
-    long nowNanos = DeadlineClock.SYSTEM.getNanos();
-    long remainingNanos =
-        Math.max(timeoutNanos, MIN_ARRIVAL_TIMEOUT_NANOS) - (nowNanos - startNanos);
-    return nowNanos + Math.min(timeoutNanos, remainingNanos);
+    return Math.min(
+        timeoutNanos, Math.max(timeoutNanos, MIN_ARRIVAL_TIMEOUT_NANOS) - (nowNanos - startNanos));
   }
 
-  /** Returns null if {@code deadlineNanos} has passed. */
-  private static @Nullable Duration findRemainingTimeout(long deadlineNanos) {
-    long remainingNanos = deadlineNanos - DeadlineClock.SYSTEM.getNanos();
-    return remainingNanos <= 0
-        ? null
-        : Duration.ofNanos(Math.max(remainingNanos, MIN_TIMEOUT.toNanos()));
+  /** Returns {@code nanos}, or the shortest timeout that the client accepts. */
+  static Duration toTimeout(long nanos) {
+    return Duration.ofNanos(Math.max(nanos, MIN_TIMEOUT.toNanos()));
   }
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {

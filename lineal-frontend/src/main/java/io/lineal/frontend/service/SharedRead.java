@@ -17,6 +17,17 @@ public final class SharedRead {
   /** Only the last read is kept, because an earlier one may have returned an older version. */
   private volatile @Nullable Started last;
 
+  private boolean closed;
+
+  /** Must be called before the first request starts, since a later one could not share its read. */
+  public void close() {
+    closed = true;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
   CompletableFuture<VersionedRecord> startOrJoinRead(
       ReadLevel level,
       long minVersion,

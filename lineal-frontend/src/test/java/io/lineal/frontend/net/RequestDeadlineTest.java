@@ -241,7 +241,7 @@ final class RequestDeadlineTest {
   /** Jedis resends a command after exactly 2 s. */
   @Test
   void leavesAMarginForTheReplyWithinTwoSeconds() throws IOException {
-    redis.call("GET r");
+    redis.call("RECORD.GET r ATLEAST 9"); // The node's client gets the rest of its timeout.
 
     assertThat(node.getSite().getLastReadOptions().timeout())
         .isLessThanOrEqualTo(Duration.ofMillis(1800));
