@@ -71,7 +71,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private final PlacementService placement;
   private final NodeCommands commands;
   private final UpgradeService upgrade;
-  private final boolean restarted;
+  private final StartHistory starts;
 
   NodeServices(
       NodeRouter router,
@@ -79,7 +79,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       QueueMonitor queueMonitor,
       UpgradeService upgrade,
       @Nullable NodeTls tls,
-      boolean restarted) {
+      StartHistory starts) {
     ReplicaEnvironment environment = router.getEnvironment();
     this.config = environment.config();
     this.self = environment.self();
@@ -91,7 +91,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.events = environment.events();
     this.tls = tls;
     this.upgrade = upgrade;
-    this.restarted = restarted;
+    this.starts = starts;
     this.queueMonitor = queueMonitor;
     this.placement =
         new PlacementService(
@@ -107,6 +107,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   /** Names the site's queue to this node's peers, and reads the placement from it. */
   void joinSite(UUID queueId) throws IOException, InterruptedException {
+    starts.recordStart();
     router.setQueueId(queueId);
     placement.joinSite();
     upgrade.start();
@@ -184,7 +185,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   @Override
   public boolean hasRestarted() {
-    return restarted;
+    return starts.hasRestarted();
   }
 
   @Override

@@ -145,14 +145,11 @@ public final class StorageNode implements AutoCloseable {
         new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
     UpgradeService upgrade =
         resources.add(new UpgradeService(directory, router.getReplicas(), queue, tls));
-    NodeServices services =
-        new NodeServices(
-            router,
-            queue,
-            queueMonitor,
-            upgrade,
-            tls,
-            /* restarted= */ directory.getQueueId() != null);
+    StartHistory starts =
+        resources.add(
+            new StartHistory(
+                queue, self.id(), directory.getQueueId() != null, directory.getFormatLevel()));
+    NodeServices services = new NodeServices(router, queue, queueMonitor, upgrade, tls, starts);
     resources.add(router.startListening(services));
     warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
     startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);
