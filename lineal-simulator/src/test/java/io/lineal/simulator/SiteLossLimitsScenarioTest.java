@@ -65,6 +65,18 @@ class SiteLossLimitsScenarioTest extends ScriptedScenario {
     assertPasswordSurvivesRebuild();
   }
 
+  /** Bug 430: the cut ends after the retirement, and the retired leader keeps sending statuses. */
+  @Test
+  void retiredSiteIsTakenOverWhileItsNodesAreHeard() {
+    retireCutOffSite().run();
+    environment.loop.runFor(5 * SECOND);
+
+    orderTakeover();
+
+    assertThat(cluster.timelines.getMembership(1).getMember(0).isDeclaredLost()).isTrue();
+    assertOldSiteAcknowledgesNoWrite();
+  }
+
   /** Returns the action that ends the cut. */
   private Runnable retireCutOffSite() {
     Runnable heal = cluster.network.isolateSite(0);

@@ -147,12 +147,16 @@ public final class Replication {
         .toList();
   }
 
-  /** K1: returns the active sites that have not been silent for long enough to be fenced. */
+  /**
+   * K1: returns the active sites that have not been silent for long enough to be fenced. A retired
+   * site still sends statuses, but can never serve again.
+   */
   public SiteSet getHeardSites() {
     return SiteSet.select(
         site ->
             getSite(site).getSilenceNanos() < MIN_FENCE_SILENCE_NANOS
-                && sites.contains(getSite(site)));
+                && sites.contains(getSite(site))
+                && membership.getCommitted().getMember(site).phase() != Member.Phase.RETIRED);
   }
 
   /** B1: returns false if a replay of this site's log needs no other site. */
