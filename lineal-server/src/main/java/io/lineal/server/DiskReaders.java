@@ -31,7 +31,7 @@ final class DiskReaders {
   static List<DiskReader> create(StoreEngine stores, List<Shard> shards) throws IOException {
     List<DiskReader> readers = new ArrayList<>();
     for (Shard shard : shards) {
-      AioReader reader = stores.createAioReader(shard::deferFromAnyThread);
+      AioReader reader = stores.createAioReader(shard::deferFromAnyThread, shards.size());
       CompletionHandle handle =
           new CompletionHandle(reader, new FileDescriptor(reader.getEventDescriptor()));
       IoRegistration registration = shard.register(handle).syncUninterruptibly().getNow();

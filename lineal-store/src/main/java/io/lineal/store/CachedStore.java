@@ -75,6 +75,7 @@ final class CachedStore implements PartitionStore {
   private long memoryBytes;
   private long lookupCount;
   private long missCount;
+  private long loanMissCount;
   private long nextWarningNanos;
 
   /**
@@ -428,10 +429,14 @@ final class CachedStore implements PartitionStore {
   }
 
   private void adjustLoan() {
+    long borrowedBytes = loan.getBorrowedBytes();
     loan.adjust(getRecordMemoryBytes(), !isFullyCached() && isAbove(WARM_FRACTION));
     evictor.scheduleIfNeeded();
     warnIfIndexIsTooLarge();
-    tasks.schedule(isFullyCached() ? IDLE_LOAN_PERIOD_NANOS : LOAN_PERIOD_NANOS, this::adjustLoan);
+    boolean isIdle =
+        isFullyCached() || (loan.getBorrowedBytes() == borrowedBytes && missCount == loanMissCount);
+    loanMissCount = missCount;
+    tasks.schedule(isIdle ? IDLE_LOAN_PERIOD_NANOS : LOAN_PERIOD_NANOS, this::adjustLoan);
   }
 
   private void warnIfIndexIsTooLarge() {

@@ -15,8 +15,13 @@ import java.util.List;
  * covers as many changes of a record as possible (journal/overlapping-checkpoints.md).
  */
 final class Flusher {
-  /** About 0.2 ms of the owner thread. */
-  private static final int STEP_BYTES = 128 << 10;
+  /** About 0.1 ms of the owner thread, for which its reads wait. */
+  private static final int STEP_BYTES = 32 << 10;
+
+  /** A busy owner runs one step between its other tasks, so short ones could miss a deadline. */
+  private static final int URGENT_STEP_BYTES = 4 * STEP_BYTES;
+
+  private static final long URGENT_CELL_PERIOD_NANOS = 50_000;
 
   private static final int MIN_COUNTED_CELL_BYTES = 2 << 10;
   private static final int BATCH_CELL_COUNT = 16;
@@ -35,7 +40,7 @@ final class Flusher {
   private final long[] cells = new long[BATCH_CELL_COUNT];
   private final List<Key> keys = new ArrayList<>();
   private int committingCount;
-  private int stepBytes;
+  private int remainingStepBytes;
   private long stepNanos;
   private int stepCellCount;
 
@@ -68,13 +73,15 @@ final class Flusher {
   }
 
   private void runStep() {
-    long pauseNanos = computeStepPeriodNanos() - (tasks.getNanos() - stepNanos);
+    long periodNanos = computeStepPeriodNanos();
+    long pauseNanos = periodNanos - (tasks.getNanos() - stepNanos);
     if (pauseNanos > 0) {
       tasks.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), this::runStep);
     } else if (!writeBack.canWrite()) {
       tasks.schedule(WriteBack.POLL_NANOS, this::runStep);
     } else {
-      writeOldestCells();
+      writeOldestCells(
+          periodNanos < stepCellCount * URGENT_CELL_PERIOD_NANOS ? URGENT_STEP_BYTES : STEP_BYTES);
       commitWrittenFlushes();
       if (!flushes.isEmpty()) {
         tasks.execute(this::runStep);
@@ -95,11 +102,11 @@ final class Flusher {
     return (long) periodNanos;
   }
 
-  private void writeOldestCells() {
+  private void writeOldestCells(int maxBytes) {
     stepNanos = tasks.getNanos();
     stepCellCount = 0;
-    stepBytes = 0;
-    while (stepBytes < STEP_BYTES && countDirtyCells(0) > 0) {
+    remainingStepBytes = maxBytes;
+    while (remainingStepBytes > 0 && countDirtyCells(0) > 0) {
       if (dirtyRecords.getGroupSize(0) > 0) {
         writeOldestRecords();
       } else {
@@ -115,20 +122,20 @@ final class Flusher {
       keys.add(cache.getKey(cells[index]));
     }
     log.prefetch(keys);
-    for (int index = 0; index < count && stepBytes < STEP_BYTES; index++) {
+    for (int index = 0; index < count && remainingStepBytes > 0; index++) {
       countCell(writeBack.writeChanges(keys.get(index), cells[index]));
     }
   }
 
   private void writeOldestDeltas() {
     int count = log.getDeltas().getCells().listOldestDirtyCells(cells);
-    for (int index = 0; index < count && stepBytes < STEP_BYTES; index++) {
+    for (int index = 0; index < count && remainingStepBytes > 0; index++) {
       countCell(log.appendDelta(cells[index]));
     }
   }
 
   private void countCell(int length) {
-    stepBytes += Math.max(length, MIN_COUNTED_CELL_BYTES);
+    remainingStepBytes -= Math.max(length, MIN_COUNTED_CELL_BYTES);
     stepCellCount++;
   }
 

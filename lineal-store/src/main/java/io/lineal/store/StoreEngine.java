@@ -45,13 +45,19 @@ public final class StoreEngine implements AutoCloseable {
    */
   private static final long MIN_CACHE_BYTES = 1 << 20;
 
+  /** Each size class in use has a partly filled page, and there are about 25 in a typical store. */
+  private static final int MIN_PAGES_PER_STORE = 512;
+
   private static final long OFFLINE_CACHE_BYTES = 8 << 20;
   private static final int READ_THREAD_COUNT = 32;
 
   private final Path dataDirectory;
   private final long cacheBytes;
   private final Duration maxSegmentAge;
-  private final PagePool pagePool = new PagePool();
+
+  /** By page size. Partitions are equally large, so there is rarely more than one. */
+  private final Map<Integer, PagePool> pagePools = new ConcurrentHashMap<>();
+
   private final AtomicLong offeredBytes = new AtomicLong();
   private final ExecutorService readThreads = createReadThreads();
 
@@ -84,9 +90,9 @@ public final class StoreEngine implements AutoCloseable {
     RocksDbConversion.deleteLibrary(dataDirectory);
   }
 
-  /** Returns a reader for the stores of one event loop. It is closed with this engine. */
-  public AioReader createAioReader(Executor owner) throws IOException {
-    AioReader reader = new AioReader(owner, readThreads);
+  /** Returns a reader for one of {@code loopCount} event loops. It is closed with this engine. */
+  public AioReader createAioReader(Executor owner, int loopCount) throws IOException {
+    AioReader reader = new AioReader(owner, readThreads, loopCount);
     aioReaders.add(reader);
     return reader;
   }
@@ -163,12 +169,12 @@ public final class StoreEngine implements AutoCloseable {
     aioReaders.forEach(AioReader::close);
     readThreads.close();
     writeThreads.close();
-    pagePool.close();
+    pagePools.values().forEach(PagePool::close);
   }
 
   /** Returns the off-heap memory that the caches have taken from the operating system. */
   long getAllocatedBytes() {
-    return pagePool.getAllocatedBytes();
+    return pagePools.values().stream().mapToLong(PagePool::getAllocatedBytes).sum();
   }
 
   private PartitionPaths prepareStore(int partition, SlotRange slots) throws IOException {
@@ -202,6 +208,7 @@ public final class StoreEngine implements AutoCloseable {
   private CachedStore openStore(
       PartitionPaths paths, SlotRange slots, StoreTasks tasks, long memoryBytes, Runnable onClose)
       throws IOException {
+    PagePool pagePool = selectPagePool(slots);
     RecordLog log =
         RecordLog.open(
             new DirectDirectory(paths.store()),
@@ -220,6 +227,15 @@ public final class StoreEngine implements AutoCloseable {
         new MemoryLoan(offeredBytes),
         maxSegmentAge,
         onClose);
+  }
+
+  private PagePool selectPagePool(SlotRange slots) {
+    long minShareBytes = cacheBytes / Slots.COUNT * slots.getSlotCount();
+    int pageBytes =
+        Math.clamp(
+            minShareBytes / MIN_PAGES_PER_STORE, PagePool.MIN_PAGE_BYTES, PagePool.MAX_PAGE_BYTES);
+    return pagePools.computeIfAbsent(
+        Integer.highestOneBit(pageBytes), bytes -> new PagePool(bytes));
   }
 
   private synchronized void divideCache() {

@@ -19,7 +19,7 @@ final class StoreFixture implements AutoCloseable {
 
   StoreFixture(Path dataDirectory, long cacheBytes) throws IOException {
     engine = new StoreEngine(dataDirectory, cacheBytes, SimulatedMachine.MAX_SEGMENT_AGE);
-    reader = engine.createAioReader(scheduler);
+    reader = engine.createAioReader(scheduler, /* loopCount= */ 1);
     scheduler.setPoller(reader::handleCompletions);
   }
 

@@ -32,7 +32,6 @@ final class HashIndex {
   private static final int MAX_MERGED_SIZE = MAX_TABLE_SIZE / 2;
 
   private final PagedBuffer buckets;
-  private final long[] splitScratch = new long[BUCKET_COUNT];
   private final long[] prefetchedEntries = new long[MAX_PREFETCH_KEY_COUNT];
   private int[] directory = {0};
   private int[] tableSizes = {0};
@@ -141,9 +140,10 @@ final class HashIndex {
     for (int index = firstIndex; index < directory.length; index += 2 * depthBit) {
       directory[index] = sibling;
     }
-    Arrays.setAll(splitScratch, bucket -> getBucket(table, bucket));
+    long[] entries = new long[BUCKET_COUNT];
+    Arrays.setAll(entries, bucket -> getBucket(table, bucket));
     clearTable(table);
-    for (long entry : splitScratch) {
+    for (long entry : entries) {
       if (entry != 0) {
         insertEntry(entry);
       }

@@ -17,19 +17,23 @@ import org.jspecify.annotations.Nullable;
  * repeated by a blocking call on another thread, whose result is final.
  */
 public final class AioReader implements DiskReader, AutoCloseable {
-  /** All loops on a disk should stay within its queue, which often has 256 entries. */
-  private static final int MAX_READS_IN_FLIGHT = 24;
+  /** Two nodes on a disk should stay within its queue, which often has 256 entries. */
+  private static final int NODE_TAG_COUNT = 96;
+
+  private static final int MIN_LOOP_TAG_COUNT = 24;
 
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
   /** Each tag has a buffer for a typical record, which saves that read an allocation. */
   private static final int TAG_BUFFER_BYTES = 2 * StoreFile.BLOCK_BYTES;
 
-  private final AioContext context = new AioContext(MAX_READS_IN_FLIGHT);
-  private final long tagBuffers =
-      NativeMemory.allocateAligned(StoreFile.BLOCK_BYTES, MAX_READS_IN_FLIGHT * TAG_BUFFER_BYTES);
+  /** The limit on reads in flight. */
+  private final int tagCount;
+
+  private final AioContext context;
+  private final long tagBuffers;
   private final Queue<Request> waitingRequests = new ArrayDeque<>();
-  private final @Nullable Submission[] submissions = new Submission[MAX_READS_IN_FLIGHT];
+  private final @Nullable Submission[] submissions;
   private final AioContext.ResultHandler resultHandler = this::handleResult;
   private final Runnable submitTask = this::submitRequests;
   private final BurstDetector burstDetector = new BurstDetector(System.nanoTime());
@@ -49,8 +53,14 @@ public final class AioReader implements DiskReader, AutoCloseable {
    * Creates a reader for the files of a {@link DirectDirectory}.
    *
    * @param owner runs a task after the loop's current input; any thread may call it
+   * @param loopCount the number of readers that share the disk in this process
    */
-  public AioReader(Executor owner, Executor blockingThreads) throws IOException {
+  public AioReader(Executor owner, Executor blockingThreads, int loopCount) throws IOException {
+    tagCount = Math.clamp(NODE_TAG_COUNT / loopCount, MIN_LOOP_TAG_COUNT, Long.SIZE);
+    context = new AioContext(tagCount);
+    tagBuffers =
+        NativeMemory.allocateAligned(StoreFile.BLOCK_BYTES, (long) tagCount * TAG_BUFFER_BYTES);
+    submissions = new Submission[tagCount];
     this.owner = owner;
     this.blockingReader = new ThreadedReader(blockingThreads, owner);
   }
@@ -90,7 +100,7 @@ public final class AioReader implements DiskReader, AutoCloseable {
 
   private boolean canSubmit() {
     return !waitingRequests.isEmpty()
-        && Long.bitCount(usedTags) < MAX_READS_IN_FLIGHT
+        && Long.bitCount(usedTags) < tagCount
         && bytesInFlight < MAX_BYTES_IN_FLIGHT;
   }
 
@@ -114,7 +124,7 @@ public final class AioReader implements DiskReader, AutoCloseable {
       submissions[tag] = new Submission(request, read);
       context.prepareRead(tag, request.file().getDescriptor(), read);
     }
-    if (waitingRequests.size() >= MAX_READS_IN_FLIGHT) {
+    if (waitingRequests.size() >= tagCount) {
       burstDetector.recordQueueing(System.nanoTime());
     }
     context.submitReads(resultHandler);

@@ -13,6 +13,11 @@ import java.util.List;
  */
 public final class Cleaner implements SegmentWalk.Visitor {
   private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The poll period of a store that has not changed for {@link #IDLE_DELAY_NANOS}. */
+  private static final long IDLE_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long DAMAGE_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** Under load a segment fills sooner, and its commit frees the retired ones. */
@@ -24,7 +29,10 @@ public final class Cleaner implements SegmentWalk.Visitor {
    * The period of steps at an urgency of 1, above which they are not paced. Below it the pace is
    * proportional, because cleaning in spurts delays clients' reads.
    */
-  private static final long STEP_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long STEP_PERIOD_NANOS = Duration.ofMillis(4).dividedBy(3).toNanos();
+
+  /** About 0.2 ms of the owner thread, for which its reads wait. */
+  private static final int STEP_ITEM_COUNT = 64;
 
   private static final double MIN_URGENCY = 0.2;
 
@@ -35,13 +43,15 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private final SegmentWalk walk;
   private long stepNanos;
   private long urgencyNanos;
+  private long changeCount = -1;
+  private long changeNanos;
 
   public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache, Duration maxSegmentAge) {
     this.log = log;
     this.tasks = tasks;
     this.cache = cache;
     this.policy = new CleaningPolicy(log, tasks, maxSegmentAge);
-    this.walk = new SegmentWalk(log, tasks, cache, this);
+    this.walk = new SegmentWalk(log, tasks, cache, this, STEP_ITEM_COUNT);
     stepNanos = tasks.getNanos();
   }
 
@@ -155,10 +165,18 @@ public final class Cleaner implements SegmentWalk.Visitor {
     updateUrgency(candidates);
     Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
     if (victim == null) {
-      tasks.schedule(POLL_NANOS, this::cleanNextSegment);
+      tasks.schedule(isIdle() ? IDLE_POLL_NANOS : POLL_NANOS, this::cleanNextSegment);
     } else {
       walk.start(victim);
     }
+  }
+
+  private boolean isIdle() {
+    if (changeCount != log.getChangeCount()) {
+      changeCount = log.getChangeCount();
+      changeNanos = tasks.getNanos();
+    }
+    return tasks.getNanos() - changeNanos > IDLE_DELAY_NANOS;
   }
 
   private List<Segment> listCandidates() {

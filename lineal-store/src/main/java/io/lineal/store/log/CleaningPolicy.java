@@ -39,6 +39,8 @@ final class CleaningPolicy {
 
   private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double LAST_VICTIM_WEIGHT = 0.25;
+  private static final int LIVE_BYTES_PER_SLACK_BYTE = 8;
+  private static final int MIN_SLACK_BYTES = 1 << 20;
   private static final int MAX_SMALL_SEGMENT_COUNT = 32;
   private static final int SMALL_SEGMENT_DIVISOR = 16;
 
@@ -113,17 +115,17 @@ final class CleaningPolicy {
     }
     dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
-    urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes);
+    urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2 * getSlackBytes(liveBytes));
   }
 
   /** Selects among the {@code candidates} of the last {@link #updateUrgency}, oldest first. */
   @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
-    behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
+    behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4 * getSlackBytes(liveBytes);
     Segment emptiest =
         candidates.stream()
             .min(Comparator.comparingDouble(CleaningPolicy::getUnchangedFraction))
             .orElse(null);
-    if (emptiest == null || dueBytes <= segmentBytes) {
+    if (emptiest == null || dueBytes <= getSlackBytes(liveBytes)) {
       markSmallSegments(candidates);
       return selectMarkedOrOld(candidates);
     }
@@ -138,6 +140,11 @@ final class CleaningPolicy {
     victimLiveFraction += LAST_VICTIM_WEIGHT * (getLiveFraction(emptiest) - victimLiveFraction);
     mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
     return emptiest;
+  }
+
+  /** Returns the cleaning that is not worth starting: a segment, or less in a small store. */
+  private long getSlackBytes(long liveBytes) {
+    return Math.min(segmentBytes, Math.max(liveBytes / LIVE_BYTES_PER_SLACK_BYTE, MIN_SLACK_BYTES));
   }
 
   private @Nullable Segment selectMarkedOrOld(List<Segment> candidates) {

@@ -25,9 +25,10 @@ public final class KeyIndex {
     boolean visit(Key key, IndexEntry entry);
   }
 
-  KeyIndex(PagePool pool) {
-    shortKeys = new LeafList(pool, /* leafBytes= */ 1280);
-    longKeys = new LeafList(pool, /* leafBytes= */ 4096);
+  /** Creates an index for the keys of {@code slotCount} adjacent slots. */
+  KeyIndex(PagePool pool, int slotCount) {
+    shortKeys = new LeafList(pool, slotCount, /* leafBytes= */ 1280);
+    longKeys = new LeafList(pool, slotCount, /* leafBytes= */ 4096);
   }
 
   public @Nullable IndexEntry find(Key key) {

@@ -22,12 +22,18 @@ final class LeafDirectory {
 
   private static final int PREFIX_BYTES = ELEMENT_BYTES - Integer.BYTES;
 
-  private final byte[][] elementsBySlot = new byte[Slots.COUNT][];
-  private final int[] elementCounts = new int[Slots.COUNT];
+  /** Indexed by a slot's low bits, in which the slots of one store differ. */
+  private final byte[][] elementsBySlot;
+
+  private final int[] elementCounts;
+  private final int slotMask;
   private final BitSet usedSlots = new BitSet(Slots.COUNT);
   private final byte[] targetPrefix = new byte[PREFIX_BYTES];
 
-  LeafDirectory() {
+  LeafDirectory(int slotCount) {
+    slotMask = Integer.highestOneBit(2 * slotCount - 1) - 1;
+    elementsBySlot = new byte[slotMask + 1][];
+    elementCounts = new int[slotMask + 1];
     Arrays.fill(elementsBySlot, Bytes.EMPTY);
   }
 
@@ -38,10 +44,10 @@ final class LeafDirectory {
    */
   long findLeaf(byte[] key, int keyLength, IntPredicate isLeafAfterKey) {
     int slot = getSlot(key, 0);
-    byte[] elements = elementsBySlot[slot];
+    byte[] elements = elementsBySlot[slot & slotMask];
     int low = 0;
     writePrefix(key, 0, keyLength, targetPrefix, 0);
-    for (int high = elementCounts[slot]; low < high; ) {
+    for (int high = getElementCount(slot); low < high; ) {
       int middle = (low + high) >>> 1;
       int order = comparePrefix(elements, middle * ELEMENT_BYTES);
       if (order > 0
@@ -57,8 +63,8 @@ final class LeafDirectory {
 
   /** Loads the element at which a search of {@code slot} starts, and returns some of its bits. */
   int loadMiddleElement(int slot) {
-    int count = elementCounts[slot];
-    return count == 0 ? 0 : elementsBySlot[slot][count / 2 * ELEMENT_BYTES];
+    int count = getElementCount(slot);
+    return count == 0 ? 0 : elementsBySlot[slot & slotMask][count / 2 * ELEMENT_BYTES];
   }
 
   /** Returns {@link #NONE} for the last leaf. */
@@ -72,7 +78,7 @@ final class LeafDirectory {
 
   /** Returns the number of leaves that start in the slot of {@code key}. */
   int countLeaves(byte[] key) {
-    return elementCounts[getSlot(key, 0)];
+    return getElementCount(getSlot(key, 0));
   }
 
   int getNumber(long position) {
@@ -89,8 +95,8 @@ final class LeafDirectory {
     long position = getSlot(previous) == slot ? previous + 1 : createPosition(slot, 0);
     int offset = getOffset(position);
     int movedLength = getEndOffset(slot) - offset;
-    setElementCount(slot, elementCounts[slot] + 1);
-    byte[] elements = elementsBySlot[slot];
+    setElementCount(slot, getElementCount(slot) + 1);
+    byte[] elements = elementsBySlot[slot & slotMask];
     System.arraycopy(elements, offset, elements, offset + ELEMENT_BYTES, movedLength);
     writePrefix(firstKey, keyOffset, keyLength, elements, offset);
     setNumber(position, number);
@@ -112,9 +118,9 @@ final class LeafDirectory {
   void removeLeaf(long position) {
     int slot = getSlot(position);
     int next = getOffset(position + 1);
-    byte[] elements = elementsBySlot[slot];
+    byte[] elements = elementsBySlot[slot & slotMask];
     System.arraycopy(elements, next, elements, getOffset(position), getEndOffset(slot) - next);
-    setElementCount(slot, elementCounts[slot] - 1);
+    setElementCount(slot, getElementCount(slot) - 1);
   }
 
   static long computeUsedBytes(int leafCount) {
@@ -127,7 +133,7 @@ final class LeafDirectory {
       return position - 1;
     }
     int slot = usedSlots.previousSetBit(getSlot(position) - 1);
-    return slot < 0 ? NONE : createPosition(slot, elementCounts[slot] - 1);
+    return slot < 0 ? NONE : createPosition(slot, getElementCount(slot) - 1);
   }
 
   /** Compares with {@link #targetPrefix} in words, of which the last overlaps the one before. */
@@ -145,21 +151,26 @@ final class LeafDirectory {
 
   /** Keeps an eighth spare, so that most additions allocate nothing. */
   private void setElementCount(int slot, int count) {
-    elementCounts[slot] = count;
+    elementCounts[slot & slotMask] = count;
     usedSlots.set(slot, count > 0);
-    int capacity = elementsBySlot[slot].length / ELEMENT_BYTES;
+    int capacity = elementsBySlot[slot & slotMask].length / ELEMENT_BYTES;
     if (count > capacity || count <= capacity / 2) {
-      elementsBySlot[slot] =
-          Arrays.copyOf(elementsBySlot[slot], (count + count / 8) * ELEMENT_BYTES);
+      elementsBySlot[slot & slotMask] =
+          Arrays.copyOf(elementsBySlot[slot & slotMask], (count + count / 8) * ELEMENT_BYTES);
     }
   }
 
+  /** A search may name a slot of another store. */
+  private int getElementCount(int slot) {
+    return usedSlots.get(slot) ? elementCounts[slot & slotMask] : 0;
+  }
+
   private int getEndOffset(int slot) {
-    return elementCounts[slot] * ELEMENT_BYTES;
+    return getElementCount(slot) * ELEMENT_BYTES;
   }
 
   private byte[] getElements(long position) {
-    return elementsBySlot[getSlot(position)];
+    return elementsBySlot[getSlot(position) & slotMask];
   }
 
   /** Zeros keep the order of short keys, although different ones may get equal prefixes. */

@@ -25,7 +25,7 @@ final class LeafList {
   private final IndexLeaf nextLeaf;
   private final byte[] target = new byte[IndexLeaf.MAX_KEY_BYTES];
   private final byte[] probe = new byte[ENTRY_HEADER_BYTES + IndexLeaf.MAX_KEY_BYTES];
-  private final LeafDirectory directory = new LeafDirectory();
+  private final LeafDirectory directory;
   private final IntPredicate isLeafAfterTarget = this::isAfterTarget;
   private final int[] prefetchedSlots = new int[MAX_PREFETCH_KEY_COUNT];
   private int leafCount;
@@ -42,7 +42,8 @@ final class LeafList {
   /**
    * A split needs {@code leafBytes} to hold three of the longest entries and two shared prefixes.
    */
-  LeafList(PagePool pool, int leafBytes) {
+  LeafList(PagePool pool, int slotCount, int leafBytes) {
+    directory = new LeafDirectory(slotCount);
     this.leafBytes = leafBytes;
     leaf = new IndexLeaf(leafBytes);
     nextLeaf = new IndexLeaf(leafBytes);

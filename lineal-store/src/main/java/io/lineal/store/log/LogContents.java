@@ -21,8 +21,8 @@ final class LogContents {
 
   private final EntryCodec codec = new EntryCodec();
 
-  LogContents(PagePool pool) {
-    index = new KeyIndex(pool);
+  LogContents(PagePool pool, int slotCount) {
+    index = new KeyIndex(pool, slotCount);
     deltas = new DeltaTable(pool);
     expiries = new ExpiryTable(pool);
   }

@@ -46,6 +46,7 @@ public final class RecordLog {
   private byte @Nullable [] metadata;
   private List<Key> damagedDeltaKeys = List.of();
   private long revision;
+  private long changeCount;
   private long nextOrdinal;
   private long commitNanos;
 
@@ -76,7 +77,7 @@ public final class RecordLog {
     manifestFiles = new ManifestFiles(directory);
     segmentFiles = new SegmentFiles(directory, writes);
     writer = new SegmentWriter(writes, codec, segmentBytes);
-    contents = new LogContents(pool);
+    contents = new LogContents(pool, slots.getSlotCount());
     segments = contents.segments;
     index = contents.index;
   }
@@ -235,6 +236,7 @@ public final class RecordLog {
    * @param compresses true to spend CPU time on saving memory
    */
   public void addDelta(Key key, byte[] source, int offset, int length, boolean compresses) {
+    changeCount++;
     contents.addDelta(key, source, offset, length, compresses);
   }
 
@@ -495,6 +497,11 @@ public final class RecordLog {
     return segmentBytes;
   }
 
+  /** Returns a number that grows with each appended entry and each added delta. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
   long getCommitNanos() {
     return commitNanos;
   }
@@ -505,6 +512,7 @@ public final class RecordLog {
   }
 
   private SegmentWriter.Buffer reserveRoom(int maxLength) {
+    changeCount++;
     Segment segment = writer.getSegment();
     if (segment != null && writer.isFull(segment, maxLength)) {
       commit(() -> {});

@@ -13,14 +13,14 @@ import java.util.List;
  * and then only the parts of the file that have records which the visitor needs.
  */
 final class SegmentWalk {
-  private static final int MAX_READ_BYTES = 192 << 10;
-  private static final int MAX_STEP_ITEM_COUNT = 192;
+  private static final int READ_BYTES_PER_ITEM = 1 << 10;
   private static final long POLL_NANOS = Duration.ofMillis(2).toNanos();
 
   private final RecordLog log;
   private final StoreTasks tasks;
   private final CacheAccess cache;
   private final Visitor visitor;
+  private final int stepItemCount;
   private final Summary summary = new Summary();
   private final EntryCodec codec = new EntryCodec();
 
@@ -45,7 +45,9 @@ final class SegmentWalk {
     void finishSegment(Segment segment);
   }
 
-  SegmentWalk(RecordLog log, StoreTasks tasks, CacheAccess cache, Visitor visitor) {
+  SegmentWalk(
+      RecordLog log, StoreTasks tasks, CacheAccess cache, Visitor visitor, int stepItemCount) {
+    this.stepItemCount = stepItemCount;
     this.cache = cache;
     this.log = log;
     this.tasks = tasks;
@@ -151,10 +153,8 @@ final class SegmentWalk {
     List<Summary.Item> taken = new ArrayList<>();
     List<Key> keys = new ArrayList<>();
     List<Key> deltaKeys = new ArrayList<>();
-    int endOffset = items.getEntryOffset() + MAX_READ_BYTES;
-    while (taken.size() < MAX_STEP_ITEM_COUNT
-        && items.hasNext()
-        && items.getEntryOffset() < endOffset) {
+    int endOffset = items.getEntryOffset() + stepItemCount * READ_BYTES_PER_ITEM;
+    while (taken.size() < stepItemCount && items.hasNext() && items.getEntryOffset() < endOffset) {
       taken.add(items.next());
       (taken.getLast().isDelta() ? deltaKeys : keys).add(taken.getLast().key());
     }

@@ -19,6 +19,9 @@ final class SegmentWriter {
   /** Arrays from 256 KiB up get pages of their own from ZGC, which can pause the process. */
   private static final int BUFFER_BYTES = 252 << 10;
 
+  /** Buffers grow with their segment, so that a store with few writes takes little memory. */
+  private static final int MIN_BUFFER_BYTES = 32 << 10;
+
   private static final int MAX_SPARE_BUFFER_COUNT = 2;
 
   /** Bounds the summary of tiny records, which is read and held in one piece. */
@@ -70,7 +73,11 @@ final class SegmentWriter {
         new Buffer(
             segment,
             segment.dataLength - carriedLength,
-            acquireArray(alignToBlock(carriedLength + maxLength)));
+            acquireArray(
+                alignToBlock(
+                    Math.max(
+                        carriedLength + maxLength,
+                        Math.clamp(segment.dataLength, MIN_BUFFER_BYTES, BUFFER_BYTES)))));
     if (current != null) {
       int carried = current.getEndIndex() - carriedLength;
       System.arraycopy(current.bytes(), carried, next.bytes(), 0, carriedLength);
@@ -109,7 +116,7 @@ final class SegmentWriter {
             ? Math.max(segmentBytes, segment.getLength())
             : segment.getLength();
     submitSummary(segment, fileLength);
-    writes.submit(() -> segment.getFile().truncate(fileLength), () -> {});
+    writes.submit(() -> segment.getFile().truncate(fileLength), spareArrays::clear);
     writes.submitSync(() -> segment.getFile().sync());
     summary.clear();
   }
@@ -144,10 +151,10 @@ final class SegmentWriter {
 
   private void submitSummary(Segment segment, int fileLength) {
     for (int offset = segment.getSummaryOffset(); offset < fileLength; offset += BUFFER_BYTES) {
-      byte[] bytes = acquireArray(BUFFER_BYTES);
       int start = Math.min(offset - segment.getSummaryOffset(), summary.getLength());
       int count = Math.min(summary.getLength() - start, BUFFER_BYTES);
       int length = Math.min(fileLength - offset, BUFFER_BYTES);
+      byte[] bytes = acquireArray(length);
       System.arraycopy(summary.getBytes(), start, bytes, 0, count);
       Arrays.fill(bytes, count, length, (byte) 0);
       submitWrite(new Buffer(segment, offset, bytes), length, () -> {});
@@ -168,9 +175,7 @@ final class SegmentWriter {
         });
   }
 
-  private byte[] acquireArray(int minLength) {
-    return minLength > BUFFER_BYTES || spareArrays.isEmpty()
-        ? new byte[Math.max(minLength, BUFFER_BYTES)]
-        : spareArrays.pop();
+  private byte[] acquireArray(int length) {
+    return length == BUFFER_BYTES && !spareArrays.isEmpty() ? spareArrays.pop() : new byte[length];
   }
 }

@@ -18,15 +18,14 @@ import java.util.concurrent.ThreadPoolExecutor;
  * reserve of pages that are already faulted in. It returns unused chunks beyond that to the kernel.
  */
 public final class PagePool implements AutoCloseable {
-  static final int PAGE_SHIFT = 18;
-  static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+  public static final int MIN_PAGE_BYTES = 8 << 10;
+  public static final int MAX_PAGE_BYTES = 256 << 10;
 
   private static final int CHUNK_BYTES = 16 << 20;
-  private static final int RESERVE_PAGE_COUNT = CHUNK_BYTES / PAGE_BYTES;
   private static final int OS_PAGE_BYTES = 4096;
 
   /** Far enough above the reserve that a steady cache neither frees nor faults in chunks. */
-  private static final int MAX_FREE_PAGE_COUNT = 4 * RESERVE_PAGE_COUNT;
+  private static final int MAX_FREE_CHUNK_COUNT = 4;
 
   private static final long SHRINK_DELAY_MILLIS = 1000;
 
@@ -40,11 +39,24 @@ public final class PagePool implements AutoCloseable {
   /** Pages are taken in address order, which lets whole chunks become free. */
   private final NavigableSet<Long> freePages = new TreeSet<>();
 
+  private final int pageBytes;
+  private final int chunkPageCount;
   private boolean prefaulting;
   private boolean shrinkScheduled;
 
   public PagePool() {
+    this(MAX_PAGE_BYTES);
+  }
+
+  /** Creates a pool of pages of {@code pageBytes}, a power of two within the two limits. */
+  public PagePool(int pageBytes) {
+    this.pageBytes = pageBytes;
+    chunkPageCount = CHUNK_BYTES / pageBytes;
     backgroundThread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  int getPageBytes() {
+    return pageBytes;
   }
 
   /** Returns the address of an uninitialized page. */
@@ -53,7 +65,7 @@ public final class PagePool implements AutoCloseable {
       addChunk(NativeMemory.allocate(CHUNK_BYTES));
     }
     long page = freePages.removeLast();
-    if (freePages.size() < RESERVE_PAGE_COUNT && !prefaulting) {
+    if (freePages.size() < chunkPageCount && !prefaulting) {
       prefaulting = true;
       backgroundThread.execute(this::prefaultChunk);
     }
@@ -62,7 +74,7 @@ public final class PagePool implements AutoCloseable {
 
   synchronized void releasePage(long page) {
     freePages.add(page);
-    if (freePages.size() > MAX_FREE_PAGE_COUNT && !shrinkScheduled) {
+    if (freePages.size() > MAX_FREE_CHUNK_COUNT * chunkPageCount && !shrinkScheduled) {
       shrinkScheduled = true;
       var _ = backgroundThread.schedule(this::freeUnusedChunks, SHRINK_DELAY_MILLIS, MILLISECONDS);
     }
@@ -113,7 +125,8 @@ public final class PagePool implements AutoCloseable {
 
   private synchronized boolean tryRemoveChunk(long chunk) {
     Set<Long> pages = freePages.subSet(chunk, chunk + CHUNK_BYTES);
-    if (freePages.size() <= MAX_FREE_PAGE_COUNT || pages.size() < CHUNK_BYTES / PAGE_BYTES) {
+    if (freePages.size() <= MAX_FREE_CHUNK_COUNT * chunkPageCount
+        || pages.size() < chunkPageCount) {
       return false;
     }
     pages.clear();
@@ -122,7 +135,7 @@ public final class PagePool implements AutoCloseable {
 
   private void addChunk(long chunk) {
     chunks.add(chunk);
-    for (int offset = 0; offset < CHUNK_BYTES; offset += PAGE_BYTES) {
+    for (int offset = 0; offset < CHUNK_BYTES; offset += pageBytes) {
       freePages.add(chunk + offset);
     }
   }

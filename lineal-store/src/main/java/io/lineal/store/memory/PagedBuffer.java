@@ -1,8 +1,6 @@
 package io.lineal.store.memory;
 
 import static io.lineal.store.memory.NativeMemory.ALL;
-import static io.lineal.store.memory.PagePool.PAGE_BYTES;
-import static io.lineal.store.memory.PagePool.PAGE_SHIFT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -12,29 +10,32 @@ import java.util.Arrays;
 
 /** An off-heap byte array made of pool pages, which grows and shrinks without copying. */
 public final class PagedBuffer {
-  /** Prevents a size that oscillates around a page boundary from locking the pool each time. */
-  private static final int SHRINK_SLACK_BYTES = PAGE_BYTES / 4;
-
   private static final int CACHE_LINE_BYTES = 64;
 
   private final PagePool pool;
+  private final int pageBytes;
+  private final int pageShift;
   private long[] pages = new long[0];
   private int pageCount;
 
   public PagedBuffer(PagePool pool) {
     this.pool = pool;
+    pageBytes = pool.getPageBytes();
+    pageShift = Integer.numberOfTrailingZeros(pageBytes);
   }
 
   /** Sets the size. Added bytes are uninitialized. */
   public void resize(long byteCount) {
-    while ((long) pageCount << PAGE_SHIFT < byteCount) {
+    while ((long) pageCount << pageShift < byteCount) {
       if (pageCount == pages.length) {
         pages = Arrays.copyOf(pages, 2 * pageCount + 1);
       }
       pages[pageCount] = pool.acquirePage();
       pageCount++;
     }
-    while ((long) (pageCount - 1) << PAGE_SHIFT >= byteCount + SHRINK_SLACK_BYTES) {
+    // The slack keeps a size that oscillates around a page boundary from locking the pool each
+    // time.
+    while ((long) (pageCount - 1) << pageShift >= byteCount + pageBytes / 4) {
       pool.releasePage(pages[--pageCount]);
     }
   }
@@ -49,7 +50,7 @@ public final class PagedBuffer {
 
   /** Returns the address of the byte at {@code offset}; memory is contiguous to the page's end. */
   public long getAddress(long offset) {
-    return pages[(int) (offset >>> PAGE_SHIFT)] + (offset & (PAGE_BYTES - 1));
+    return pages[(int) (offset >>> pageShift)] + (offset & (pageBytes - 1));
   }
 
   public long getLong(long index) {
@@ -112,7 +113,7 @@ public final class PagedBuffer {
     }
   }
 
-  private static int getContiguousBytes(long offset, int limit) {
-    return Math.min(limit, PAGE_BYTES - (int) (offset & (PAGE_BYTES - 1)));
+  private int getContiguousBytes(long offset, int limit) {
+    return Math.min(limit, pageBytes - (int) (offset & (pageBytes - 1)));
   }
 }

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyIndexTest {
   private final PagePool pool = new PagePool();
-  private final KeyIndex index = new KeyIndex(pool);
+  private final KeyIndex index = new KeyIndex(pool, Slots.COUNT);
 
   @AfterEach
   void closePool() {
