@@ -1,5 +1,6 @@
 package io.lineal.protocol;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -16,6 +17,11 @@ public final class Bytes {
 
   private static VarHandle createView(Class<?> arrayClass) {
     return MethodHandles.byteArrayViewVarHandle(arrayClass, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns a hash that is the same in every process. It does not resist chosen inputs. */
+  public static long computeHash(byte[] bytes) {
+    return Hashing.komihash5_0().hashBytesToLong(bytes);
   }
 
   public static int getUnsignedShort(byte[] bytes, int offset) {

@@ -18,6 +18,7 @@ final class Client {
 
   private final Cluster cluster;
   private final Environment environment;
+  private boolean probesOtherSites;
 
   Client(Cluster cluster) {
     this.cluster = cluster;
@@ -44,10 +45,21 @@ final class Client {
         .startCall();
   }
 
+  /** From now on, every other site reads a key at {@code LATEST} as soon as it is written. */
+  void enableProbesOfOtherSites() {
+    probesOtherSites = true;
+  }
+
   private void probeAfterWrite(Node node, Write write, Reply reply) {
     if (reply.status() == Status.OK) {
       environment.loop.schedule(
-          0, () -> cluster.prober.readAtOtherLeaders(node, write.request.key()));
+          0,
+          () -> {
+            cluster.prober.readAtOtherLeaders(node, write.request.key());
+            if (probesOtherSites) {
+              cluster.prober.readAtOtherSites(node, write.request.key());
+            }
+          });
     }
   }
 

@@ -29,6 +29,9 @@ final class MessageObserver {
     cluster.formatLevelChecker.checkMessage(source, bytes, message);
     switch (message) {
       case Message.Forward forward -> checkForward(target, forward);
+      case Message.ChangesReply reply ->
+          environment.count(
+              reply.confirmed() ? Coverage.CONFIRMED_READ_BATCH : Coverage.REFUSED_READ_BATCH);
       case Message.Handover handover ->
           environment.count(
               handover.cause().concernsStore()

@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
@@ -24,7 +25,10 @@ class OverloadScenarioTest extends ScriptedScenario {
   private final Map<Status, Integer> countsByStatus = new EnumMap<>(Status.class);
 
   OverloadScenarioTest() {
-    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+    // At the current level, these reads would be batched (R7) and put no load on the master.
+    super(
+        createConfiguration(/* importsByValue= */ true, 1 << 20, 1000L << 20, FaultRates.NONE)
+            .withInitialFormatLevel(FormatLevel.PREVIOUS));
   }
 
   @BeforeEach

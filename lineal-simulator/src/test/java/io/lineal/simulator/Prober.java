@@ -38,6 +38,15 @@ final class Prober {
     }
   }
 
+  /** R7: after {@code node} has acknowledged a write of {@code key}, asks the other sites. */
+  void readAtOtherSites(Node node, Key key) {
+    for (Node peer : cluster.nodes) {
+      if (peer.site != node.site && peer.isLeader()) {
+        submitRead(peer, key, ReadLevel.LATEST);
+      }
+    }
+  }
+
   private void submitRead(Node node, Key key, ReadLevel level) {
     long deadlineNanos = cluster.environment.loop.getNanos() + SECOND;
     cluster.replyChecker.submitRead(

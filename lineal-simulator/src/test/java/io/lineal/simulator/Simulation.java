@@ -34,6 +34,10 @@ final class Simulation {
   private static final int PREVIOUS_LEVEL_SEED_PERIOD =
       Integer.getInteger("simulator.previousLevelSeedPeriod", 5);
 
+  /** In one in this many seeds, all other sites read each written key at once. */
+  private static final int REMOTE_READ_SEED_PERIOD =
+      Integer.getInteger("simulator.remoteReadSeedPeriod", 3);
+
   private final Environment environment;
   private final boolean purgesTombstones;
   private final boolean raisesFormatLevel;
@@ -64,6 +68,9 @@ final class Simulation {
         configuration.initialFormatLevel() == FormatLevel.PREVIOUS);
     raisesFormatLevel = Math.floorMod(seed, 2 * PREVIOUS_LEVEL_SEED_PERIOD) == 0;
     Client client = new Client(cluster);
+    if (Math.floorMod(seed, REMOTE_READ_SEED_PERIOD) == 1 % REMOTE_READ_SEED_PERIOD) {
+      client.enableProbesOfOtherSites();
+    }
     workload = new Workload(cluster, client);
     faults = new FaultInjector(cluster);
     takeovers = new TakeoverInjector(cluster, faults, workload);

@@ -255,6 +255,34 @@ public sealed interface Message {
       implements Message {}
 
   /**
+   * R7: asks a site's leader for the keys of its mutations beyond {@code cursor}, for a batch of
+   * {@code LATEST} reads. Sent only at {@code FormatLevel.CURRENT}.
+   */
+  record ChangesRequest(
+      int site, long senderEpoch, long receiverEpoch, long round, SequenceVector cursor)
+      implements Message {}
+
+  /**
+   * The reply of {@code site} to a {@link ChangesRequest}.
+   *
+   * @param confirmed false for a refusal, whose further components are 0 or empty
+   * @param lagging S6: true if the stream to the receiver is behind
+   * @param masterMillis E3: the sender's expiry clock
+   * @param keyHashes four bytes for each mutation that it has ordered after {@code startSequence}
+   */
+  record ChangesReply(
+      int site,
+      long senderEpoch,
+      long round,
+      boolean confirmed,
+      boolean lagging,
+      long membershipHash,
+      long masterMillis,
+      long startSequence,
+      byte[] keyHashes)
+      implements Message {}
+
+  /**
    * S2: asks for the records from {@code from} up to {@code endSlot} that {@code base} does not
    * cover. Only a source that has reached {@code target} and {@code minPosition} answers.
    *

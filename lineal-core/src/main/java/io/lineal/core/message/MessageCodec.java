@@ -81,6 +81,8 @@ public final class MessageCodec {
   private static final int PREFIX_REQUEST = 50;
   private static final int CALL_PROBE = 51;
   private static final int CALL_PROBE_REPLY = 52;
+  private static final int CHANGES_REQUEST = 70;
+  private static final int CHANGES_REPLY = 71;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -111,6 +113,16 @@ public final class MessageCodec {
         reply.membership().write(output);
       }
       case Message.Ping ping -> output.putByte(PING).putLong(ping.token());
+      case Message.ChangesRequest request -> {
+        output.putByte(CHANGES_REQUEST).putByte(request.site()).putLong(request.senderEpoch());
+        request.cursor().write(output.putLong(request.receiverEpoch()).putLong(request.round()));
+      }
+      case Message.ChangesReply reply -> {
+        output.putByte(CHANGES_REPLY).putByte(reply.site()).putLong(reply.senderEpoch());
+        output.putLong(reply.round()).putBoolean(reply.confirmed()).putBoolean(reply.lagging());
+        output.putLong(reply.membershipHash()).putLong(reply.masterMillis());
+        output.putLong(reply.startSequence()).putSized(reply.keyHashes());
+      }
       case Message.CallProbe probe ->
           output.putByte(CALL_PROBE).putLong(probe.senderEpoch()).putLong(probe.requestCount());
       case Message.CallProbeReply reply ->
@@ -221,6 +233,24 @@ public final class MessageCodec {
               input.get(),
               input.getLong(),
               new ClockReading(input.getLong(), input.getLong(), input.getLong()));
+      case CHANGES_REQUEST ->
+          new Message.ChangesRequest(
+              input.get(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              SequenceVector.read(input));
+      case CHANGES_REPLY ->
+          new Message.ChangesReply(
+              input.get(),
+              input.getLong(),
+              input.getLong(),
+              readBoolean(input),
+              readBoolean(input),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              readSized(input));
       case CALL_PROBE -> new Message.CallProbe(input.getLong(), input.getLong());
       case CALL_PROBE_REPLY ->
           new Message.CallProbeReply(input.get(), input.getLong(), input.getLong());

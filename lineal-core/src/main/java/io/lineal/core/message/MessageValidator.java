@@ -52,6 +52,16 @@ public record MessageValidator(int ownSite, SlotRange slots) {
             applied.cursor(), applied.required(), applied.predecessors(), applied.copied());
         checkMembership(applied.membership());
       }
+      case Message.ChangesRequest request -> {
+        checkRemoteSite(request.site());
+        checkVectors(request.cursor());
+      }
+      case Message.ChangesReply reply -> {
+        checkRemoteSite(reply.site());
+        checkRange("startSequence", reply.startSequence(), 0, Long.MAX_VALUE - Integer.MAX_VALUE);
+        checkRange(
+            "the bytes after the last key hash", reply.keyHashes().length % Integer.BYTES, 0, 0);
+      }
       case Message.CallProbeReply reply -> checkSite(reply.site());
       case Message.Pong pong -> {
         checkSite(pong.site());

@@ -160,16 +160,28 @@ public final class PartitionState {
 
   /** M2, B6: returns true if this site masters {@code key}, whose committed header is given. */
   public boolean isMaster(Key key, byte[] header) {
-    return isMasterOfRecord(header)
-        && (RecordFormat.getVersion(header, 0) > 0
-            || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
+    return isMasterOfRecord(header) && hasEarlierInserts(key, header);
   }
 
   /** Like {@link #isMaster}, for a key that has a record or a tombstone. */
   public boolean isMasterOfRecord(byte[] header) {
     return serving
         && masteredSites.contains(RecordFormat.getMasterSite(header, 0))
-        && !getPurge().isReleased(header)
+        && keepsNamedMaster(header);
+  }
+
+  /** Returns false if a purge, a takeover or a missing insert overrides the header's master. */
+  public boolean isWritableByNamedSite(Key key, byte[] header) {
+    return keepsNamedMaster(header) && hasEarlierInserts(key, header);
+  }
+
+  private boolean hasEarlierInserts(Key key, byte[] header) {
+    return RecordFormat.getVersion(header, 0) > 0
+        || progress.cursor().covers(getMembership().insertTable().findRecord(key).after());
+  }
+
+  private boolean keepsNamedMaster(byte[] header) {
+    return !getPurge().isReleased(header)
         && (getMembership().lostRanges().isEmpty()
             || !getMembership().isLostByEarlierTakeover(header));
   }

@@ -81,6 +81,7 @@ public record ReplicaRuntime(
           case Message.CopyPage _, Message.MutationPage _, Message.AuditPage _ -> Lane.COPY;
           case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
           case Message.CallProbe _, Message.CallProbeReply _, Message.DigestReply _ -> Lane.CALL;
+          case Message.ChangesRequest _, Message.ChangesReply _ -> Lane.CALL;
           default -> Lane.CONTROL;
         };
     transport.send(node, lane, bytes);

@@ -79,6 +79,9 @@ final class Call extends IntrusiveList.Node<Call> {
   /** Set while the call has been forwarded, or could be again. */
   @Nullable Forwarding forwarding;
 
+  /** R7: the site to which this read has been sent in a batch, if any. */
+  int batchSite = NO_SITE;
+
   /** True for a call that no client waits for. */
   boolean isInternal;
 
@@ -150,6 +153,10 @@ final class Call extends IntrusiveList.Node<Call> {
   void confirmByRemoteMaster(long version) {
     progress = Confirmation.BY_REMOTE_MASTER;
     confirmedVersion = version;
+  }
+
+  void confirmByBatch(CallProgress.BatchConfirmation confirmation) {
+    progress = confirmation;
   }
 
   /** Returns true if a remote master has confirmed only an older version than {@code version}. */

@@ -27,6 +27,13 @@ sealed interface CallProgress {
   }
 
   /**
+   * R7: this site has applied every mutation of the key that {@code site} had ordered when the read
+   * arrived. {@code masterMillis} is that site's expiry clock.
+   */
+  record BatchConfirmation(int site, long membershipHash, long masterMillis)
+      implements CallProgress {}
+
+  /**
    * T5: the answer to a write that takes no version, which is held until enough other sites have
    * the version in {@code header}.
    */

@@ -65,7 +65,7 @@ final class CallTimer {
                 call.request,
                 status,
                 call.clientSite,
-                call.forwarding == null ? SlowRequest.NO_SITE : call.forwarding.site,
+                call.forwarding == null ? call.batchSite : call.forwarding.site,
                 totalNanos,
                 call.waitNanos == null ? Map.of() : call.waitNanos));
   }

@@ -29,11 +29,11 @@ import java.util.Arrays;
 
 /** M3: sends this site's calls to the master of their record, and acts on the replies. */
 final class Forwarder {
-  private static final long REPLY_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
+  static final long REPLY_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
   private static final long NO_LEADER_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
   // S6: how long the stream has to deliver a version before the master is asked for a copy.
-  private static final long STREAM_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+  static final long STREAM_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
   private final ReplicaRuntime runtime;
   private final PartitionState state;

@@ -7,6 +7,8 @@ import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CallProbe;
 import io.lineal.core.message.Message.CallProbeReply;
+import io.lineal.core.message.Message.ChangesReply;
+import io.lineal.core.message.Message.ChangesRequest;
 import io.lineal.core.message.Message.DigestReply;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
@@ -16,6 +18,7 @@ import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.request.CallProgress.BatchConfirmation;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.LocalRejection;
@@ -58,6 +61,8 @@ public final class Router {
   private final RecordChecker checker;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
+  private final ReadBatcher batcher;
+  private final ChangeReporter changeReporter;
   private long nextWriteId;
 
   public Router(
@@ -87,8 +92,12 @@ public final class Router {
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
     this.checker =
         new RecordChecker(replica, epoch, repairer, lease, standbys, replication, calls, overlay);
+    this.changeReporter =
+        new ChangeReporter(replica, commitLog, fenceChecker, lease, replication, isConfirmed);
+    this.batcher = new ReadBatcher(replica, commitLog, lease, replication, calls);
     this.sequencer =
-        new Sequencer(replica, commitLog, replication, calls, expirer, checker, overlay);
+        new Sequencer(
+            replica, commitLog, replication, calls, expirer, checker, overlay, changeReporter);
     this.nextWriteId = runtime.settings().startId() + (epoch << Integer.SIZE);
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
@@ -153,6 +162,15 @@ public final class Router {
     forwarder.handleReply(reply);
   }
 
+  public void handleChangesRequest(int node, ChangesRequest request) {
+    changeReporter.handleRequest(node, request);
+  }
+
+  public void handleChangesReply(ChangesReply reply) {
+    calls.getTimer().readClock();
+    batcher.handleReply(reply);
+  }
+
   public void handleCallProbe(int node, CallProbe probe) {
     runtime.send(
         node, new CallProbeReply(runtime.getSite(), probe.senderEpoch(), probe.requestCount()));
@@ -176,12 +194,13 @@ public final class Router {
 
   /** Returns true if a call waits for its record to change. */
   public boolean isChangeAwaited() {
-    return calls.hasKeyWatchers();
+    return calls.hasKeyWatchers() || batcher.isImportAwaited();
   }
 
   public void handleEntryApplied() {
     calls.getTimer().handleEntryApplied();
     calls.routeNotified();
+    batcher.handleEntryApplied();
     resumeWrites();
   }
 
@@ -195,6 +214,7 @@ public final class Router {
   }
 
   public void routeAll() {
+    batcher.tick();
     calls.getAll().forEach(this::routeCall);
   }
 
@@ -204,6 +224,7 @@ public final class Router {
     checker.tick();
     sequencer.tick();
     forwarder.tick();
+    batcher.tick();
     if (isConfirmed.getAsBoolean() && replica.state().isServing() && checker.canCheckDeletes()) {
       expirer.deleteExpiredRecords();
     }
@@ -335,7 +356,12 @@ public final class Router {
         && records.isExpired(handle)) {
       call.revokeConfirmation(); // E3: the master has not tested the expiry time of this version.
     }
+    if (call.getProgress() instanceof BatchConfirmation confirmation
+        && !(hasVersion && batcher.isLatest(confirmation, read.key(), handle))) {
+      call.revokeConfirmation();
+    }
     if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
+        || call.getProgress() instanceof BatchConfirmation
         || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
       replier.replyWithRecord(call, handle);
     } else if (read.level() != ReadLevel.LATEST && hasVersion) {
@@ -344,6 +370,8 @@ public final class Router {
       if (read.level() != ReadLevel.LATEST) {
         calls.watchKey(
             call); // R3: the stream usually delivers the version before the master answers.
+      } else if (hasVersion && !isForwarded(call) && batcher.tryAddRead(call, handle)) {
+        return;
       }
       if (routeToMaster(call, handle)) {
         serveAsMaster(call, handle, hasVersion);

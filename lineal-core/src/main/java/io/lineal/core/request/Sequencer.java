@@ -51,6 +51,7 @@ final class Sequencer {
   private final HotKeyLimiter hotKeyLimiter;
   private final RecordChecker checker;
   private final Overlay overlay;
+  private final ChangeReporter changeReporter;
   private final CallQueue waitingWrites;
   private final Map<Key, CallQueue> hotKeyQueues = new LinkedHashMap<>();
   private final Set<Integer> awaitedNewMasters = new HashSet<>();
@@ -65,7 +66,8 @@ final class Sequencer {
       PendingCalls calls,
       RecordExpirer expirer,
       RecordChecker checker,
-      Overlay overlay) {
+      Overlay overlay,
+      ChangeReporter changeReporter) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
@@ -74,6 +76,7 @@ final class Sequencer {
     this.expirer = expirer;
     this.checker = checker;
     this.overlay = overlay;
+    this.changeReporter = changeReporter;
     this.movePolicy = new MovePolicy(runtime, replication);
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(runtime);
@@ -425,6 +428,7 @@ final class Sequencer {
     logSpace.countBytes(mutation.getLength());
     LocalCommit result = LocalCommit.create(write, record, effect.result());
     commitLog.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
+    changeReporter.recordMutation(key);
   }
 
   /**

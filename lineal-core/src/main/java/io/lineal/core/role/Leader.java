@@ -154,6 +154,8 @@ public final class Leader implements Role, Appender.Listener {
       case Message.StreamBatch batch -> replication.handleBatch(batch);
       case Message.Forward forward -> router.handleForward(node, forward);
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
+      case Message.ChangesRequest request -> router.handleChangesRequest(node, request);
+      case Message.ChangesReply reply -> router.handleChangesReply(reply);
       case Message.CallProbe probe -> router.handleCallProbe(node, probe);
       case Message.CallProbeReply reply -> router.handleCallProbeReply(reply);
       case Message.DigestReply reply -> router.handleDigestReply(node, reply);

@@ -47,7 +47,8 @@ class MessageCodecTest {
   @Property(seed = "1", tries = 100)
   void decodesWhatItEncodes(@ForAll long seed) {
     random.setSeed(seed);
-    List<Message> messages = createMessages();
+    List<Message> messages =
+        Stream.concat(createMessages().stream(), createVersion6Messages().stream()).toList();
 
     assertThat(messages.stream().<Class<?>>map(Message::getClass))
         .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
@@ -68,6 +69,21 @@ class MessageCodecTest {
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
         .isEqualTo(3644333200L);
+  }
+
+  private List<Message> createVersion6Messages() {
+    return List.of(
+        new Message.ChangesRequest(drawSite(), drawLong(), drawLong(), drawLong(), drawVector()),
+        new Message.ChangesReply(
+            drawSite(),
+            drawLong(),
+            drawLong(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            drawLong(),
+            drawLong(),
+            random.nextLong(1L << 60),
+            new byte[] {1, 2, 3, 4}));
   }
 
   private List<Message> createMessages() {
