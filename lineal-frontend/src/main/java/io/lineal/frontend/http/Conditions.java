@@ -2,6 +2,7 @@ package io.lineal.frontend.http;
 
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,13 @@ record Conditions(@Nullable List<Long> ifMatch, @Nullable List<Long> ifNoneMatch
 
   private static final Pattern VERSION = Pattern.compile("[0-9]{1,18}");
 
+  private static final Conditions NONE = new Conditions(null, null);
+
   static Conditions parse(HttpHeaders headers) {
+    if (!headers.contains(HttpHeaderNames.IF_MATCH)
+        && !headers.contains(HttpHeaderNames.IF_NONE_MATCH)) {
+      return NONE;
+    }
     return new Conditions(
         parseHeader(headers, "If-Match", /* matchesWeakTags= */ false),
         parseHeader(headers, "If-None-Match", /* matchesWeakTags= */ true));

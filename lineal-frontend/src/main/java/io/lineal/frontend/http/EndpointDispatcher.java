@@ -14,20 +14,23 @@ import io.lineal.security.AccessPolicy;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a request, restores its session and passes it to its endpoint. */
 final class EndpointDispatcher {
   /** Ends the path of a route that takes a key. */
   static final String KEY = "{key}";
 
-  static final String SESSION_HEADER = "Lineal-Session";
+  static final AsciiString SESSION_HEADER = AsciiString.cached("Lineal-Session");
 
   /** The largest body or record that is parsed or rendered on a replica's thread. */
   static final int MAX_INLINE_BYTES = 16 << 10;
@@ -81,13 +84,27 @@ final class EndpointDispatcher {
       // No token is returned: a new one would silently drop the session's guarantee.
       return completedFuture(Problem.from(exception).toResponse());
     }
-    return completedFuture(message)
-        .thenCompose(_ -> callEndpoint(message, session, connection, callerFactory))
-        .exceptionally(
-            failure ->
-                HttpConnection.addChallenge(
-                    Problem.from(failure).toResponse(), message.head().headers()))
-        .thenApply(response -> response.withHeader(SESSION_HEADER, session.getToken().encode()));
+    CompletableFuture<Response> result;
+    try {
+      result = callEndpoint(message, session, connection, callerFactory);
+    } catch (RuntimeException failure) {
+      result = CompletableFuture.failedFuture(failure);
+    }
+    return result.handle(new Finisher(message, session));
+  }
+
+  /** Turns a failure into a response, and adds the session's token. */
+  private record Finisher(ReceivedRequest message, Session session)
+      implements BiFunction<Response, @Nullable Throwable, Response> {
+    @Override
+    public Response apply(Response result, @Nullable Throwable failure) {
+      Response response =
+          failure == null
+              ? result
+              : HttpConnection.addChallenge(
+                  Problem.from(failure).toResponse(), message.head().headers());
+      return response.withHeader(SESSION_HEADER, session.getToken().encode());
+    }
   }
 
   private CompletableFuture<Response> callEndpoint(

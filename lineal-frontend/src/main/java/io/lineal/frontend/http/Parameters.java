@@ -105,6 +105,9 @@ record Parameters(Map<String, List<String>> values, String rawQuery) {
   }
 
   ReadOptions getReadOptions() {
+    if (values.isEmpty()) {
+      return ReadOptions.DEFAULT;
+    }
     List<byte[]> fieldNames = getFieldNames();
     return new ReadOptions(
         values.containsKey("consistency") ? getChoice("consistency", ReadLevel.LATEST) : null,

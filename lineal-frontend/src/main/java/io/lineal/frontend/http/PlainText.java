@@ -31,11 +31,9 @@ final class PlainText {
 
   /**
    * A subtraction borrows, and so sets a high bit, only if some ASCII byte is below its operand.
+   * Flipping bit 1 turns the quote into the value just above the control characters.
    */
   private static long flagSpecialBytes(long word) {
-    return word
-        | (word - ' ' * ONES)
-        | ((word ^ '"' * ONES) - ONES)
-        | ((word ^ '\\' * ONES) - ONES);
+    return word | ((word ^ 2 * ONES) - (' ' + 1) * ONES) | ((word ^ '\\' * ONES) - ONES);
   }
 }

@@ -25,7 +25,6 @@ import io.lineal.protocol.SiteNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
@@ -89,26 +88,37 @@ record RecordEndpoints(NodeContext node, RecordService records) {
   }
 
   private CompletableFuture<Response> readRecord(ApiRequest request) {
-    RecordJson json = new RecordJson(node, request.parameters());
-    Conditions conditions = Conditions.parse(request.message().head().headers());
-    UnaryOperator<VersionedRecord> fieldFilter = request.parameters().createFieldFilter();
+    ReadRenderer renderer =
+        new ReadRenderer(
+            request,
+            new RecordJson(node, request.parameters()),
+            Conditions.parse(request.message().head().headers()));
     return records
         .read(
             request.caller(),
             request.getKey(),
             request.parameters().getReadOptions(),
             request.session())
-        .thenCompose(
-            record ->
-                CompletableFuture.supplyAsync(
-                    () ->
-                        describeRead(fieldFilter.apply(record), conditions, json)
-                            .withVersion(record.getVersion())
-                            .withLevel(record.getLevel()),
-                    record.getEncoding().length <= EndpointDispatcher.MAX_INLINE_BYTES
-                            && !request.parameters().hasAmbiguousFields()
-                        ? Runnable::run
-                        : request.worker()));
+        .thenCompose(renderer);
+  }
+
+  /** Renders a small record at once, and leaves longer work to the request's worker. */
+  private record ReadRenderer(ApiRequest request, RecordJson json, Conditions conditions)
+      implements Function<VersionedRecord, CompletableFuture<Response>> {
+    @Override
+    public CompletableFuture<Response> apply(VersionedRecord record) {
+      Parameters parameters = request.parameters();
+      return record.getEncoding().length <= EndpointDispatcher.MAX_INLINE_BYTES
+              && !parameters.hasAmbiguousFields()
+          ? CompletableFuture.completedFuture(renderRecord(record))
+          : CompletableFuture.supplyAsync(
+              () -> renderRecord(parameters.createFieldFilter().apply(record)), request.worker());
+    }
+
+    private Response renderRecord(VersionedRecord record) {
+      return describeRead(record, conditions, json)
+          .withVersion(record.getVersion(), record.getLevel());
+    }
   }
 
   private static Response describeRead(

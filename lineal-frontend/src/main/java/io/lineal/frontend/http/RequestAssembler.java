@@ -40,7 +40,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
   private @Nullable HttpRequest head;
-  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+
+  /** Null until the request has a byte of body. */
+  private @Nullable ByteArrayOutputStream body;
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
@@ -53,15 +55,18 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (part instanceof HttpContent content && content.content().isReadable()) {
+      body = body == null ? new ByteArrayOutputStream(0) : body;
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
     }
     Problem failure = findFailure(current, part);
     if (failure != null || part instanceof LastHttpContent) {
       context.fireChannelRead(
           new ReceivedRequest(
-              current, failure == null ? body.toByteArray() : Bytes.EMPTY, failure));
+              current,
+              failure == null && body != null ? body.toByteArray() : Bytes.EMPTY,
+              failure));
       head = null;
-      body = new ByteArrayOutputStream(0);
+      body = null;
     } else if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(current)) {
       var _ = context.writeAndFlush(ResponseWriter.encodeContinue());
     }
@@ -92,7 +97,8 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
           };
       return new Problem(status, "malformed_request", "invalid HTTP: " + cause.getMessage());
     }
-    if (Math.max(HttpUtil.getContentLength(request, 0L), body.size()) > MAX_BODY_BYTES) {
+    if (Math.max(HttpUtil.getContentLength(request, 0L), body == null ? 0 : body.size())
+        > MAX_BODY_BYTES) {
       return new Problem(
           REQUEST_ENTITY_TOO_LARGE,
           "too_large",

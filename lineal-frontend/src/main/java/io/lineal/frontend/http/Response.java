@@ -1,10 +1,14 @@
 package io.lineal.frontend.http;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.ReadLevel;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param headerLines each with its line end, and without those that {@link ResponseWriter} adds
  */
 record Response(HttpResponseStatus status, String headerLines, byte[] body) {
+  private static final String JSON_LINE = "content-type: application/json\r\n";
+
+  private static final Map<ReadLevel, String> LEVEL_LINES =
+      Stream.of(ReadLevel.values())
+          .collect(
+              toMap(
+                  level -> level,
+                  level -> "Lineal-Consistency: " + ConsistencyRules.formatLevel(level) + "\r\n"));
+
   static Response of(HttpResponseStatus status, CharSequence contentType, byte[] body) {
     return new Response(status, "", body)
         .withHeader(HttpHeaderNames.CONTENT_TYPE, contentType.toString());
@@ -24,7 +37,7 @@ record Response(HttpResponseStatus status, String headerLines, byte[] body) {
   }
 
   static Response ofJson(byte[] json) {
-    return of(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json);
+    return new Response(HttpResponseStatus.OK, JSON_LINE, json);
   }
 
   Response withHeader(CharSequence name, String value) {
@@ -36,12 +49,19 @@ record Response(HttpResponseStatus status, String headerLines, byte[] body) {
 
   /** States the level at which the read was served, if it is known. */
   Response withLevel(@Nullable ReadLevel level) {
-    return level == null
-        ? this
-        : withHeader("Lineal-Consistency", ConsistencyRules.formatLevel(level));
+    return new Response(status, headerLines + getLevelLine(level), body);
   }
 
   Response withVersion(long version) {
-    return withHeader(HttpHeaderNames.ETAG, "\"" + version + "\"");
+    return withVersion(version, null);
+  }
+
+  Response withVersion(long version, @Nullable ReadLevel level) {
+    return new Response(
+        status, headerLines + "etag: \"" + version + "\"\r\n" + getLevelLine(level), body);
+  }
+
+  private static String getLevelLine(@Nullable ReadLevel level) {
+    return level == null ? "" : requireNonNull(LEVEL_LINES.get(level));
   }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -18,8 +19,6 @@ import java.util.Locale;
  * and the body each, which was a tenth of a read (journal/frontend-read-path.md).
  */
 final class ResponseWriter {
-  private static final int TYPICAL_HEAD_LENGTH = 360;
-
   /** RFC 9110, 5.6.7. {@code RFC_1123_DATE_TIME} would omit the day's leading zero. */
   private static final DateTimeFormatter DATE_FORMAT =
       DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
@@ -33,25 +32,25 @@ final class ResponseWriter {
   private ResponseWriter() {}
 
   static ByteBuf encodeResponse(HttpRequest request, Response response, boolean keepsAlive) {
-    StringBuilder head =
-        new StringBuilder(TYPICAL_HEAD_LENGTH)
-            .append("HTTP/1.1 ")
-            .append(response.status().code())
-            .append(' ')
-            .append(response.status().reasonPhrase())
-            .append("\r\n")
-            .append(response.headerLines())
-            .append(getDateLine())
-            .append("cache-control: no-store\r\nx-content-type-options: nosniff\r\n");
-    if (!response.status().equals(NOT_MODIFIED)) {
-      head.append("content-length: ").append(response.body().length).append("\r\n");
-    }
-    if (keepsAlive != request.protocolVersion().isKeepAliveDefault()) {
-      head.append(keepsAlive ? "connection: keep-alive\r\n" : "connection: close\r\n");
-    }
+    HttpResponseStatus status = response.status();
+    String connectionLine = keepsAlive ? "connection: keep-alive\r\n" : "connection: close\r\n";
+    // One concatenation allocates only its result.
+    String head =
+        "HTTP/1.1 "
+            + status.code()
+            + ' '
+            + status.reasonPhrase()
+            + "\r\n"
+            + response.headerLines()
+            + getDateLine()
+            + "cache-control: no-store\r\nx-content-type-options: nosniff\r\n"
+            + (status.equals(NOT_MODIFIED)
+                ? ""
+                : "content-length: " + response.body().length + "\r\n")
+            + (keepsAlive == request.protocolVersion().isKeepAliveDefault() ? "" : connectionLine)
+            + "\r\n";
     return createBuffer(
-        head.append("\r\n").toString(),
-        request.method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body());
+        head, request.method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body());
   }
 
   static ByteBuf encodeContinue() {
