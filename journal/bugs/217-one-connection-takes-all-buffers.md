@@ -1,6 +1,6 @@
 # 217. One connection's reads got those of others refused
 
-State: partly fixed
+State: fixed
 
 Model testers of the clients saw the first case once, and suspected the second from reading. The refusals were definite, and no answer was wrong.
 
@@ -11,8 +11,9 @@ Model testers of the clients saw the first case once, and suspected the second f
 
 **Fix.** A connection that holds an eighth of a port's buffers gets no result from the last eighth. A native connection may always have 32 KiB of waiting names.
 
-**What remains.** Eight connections can still fill the buffers together, and then the reads of others beyond 32 KiB are refused. Preventing that needs a quota for each client. For commands with thousands of keys, see [bug 273](273-large-commands-exclude-small-ones.md).
+Eight connections could then still fill the buffers together. Now an address whose connections hold an eighth gets no result from the last sixteenth. Clients behind one proxy count as one, so the rule for a connection stays.
+For commands with thousands of keys, see [bug 273](273-large-commands-exclude-small-ones.md).
 
-**Cost.** One connection can use seven eighths of the buffers for results.
+**Cost.** One connection can use seven eighths of the buffers for results, and one address fifteen sixteenths.
 
-**Test.** `ConnectionLimitsTest.largeReadsOfOneConnectionLeaveRoomForThoseOfAnother` and `RecordRequestsTest.fieldNamesOfOneConnectionGetNoReadOfAnotherRefused`. `ConnectionLimitsTest.largeReadsOfManyConnectionsLeaveRoomForThoseOfAnother` is expected to fail.
+**Test.** `ConnectionLimitsTest.largeReadsOfOneConnectionLeaveRoomForThoseOfAnother`, `largeReadsOfManyConnectionsLeaveRoomForThoseOfAnotherAddress` and `RecordRequestsTest.fieldNamesOfOneConnectionGetNoReadOfAnotherRefused`.

@@ -1,6 +1,6 @@
 # 347. After a rolling restart, a cluster client's SCAN missed half of the keys
 
-State: partly fixed
+State: fixed
 
 Found by a model tester of the clients. It is a remainder of [bug 37](037-cluster-scan-misses-keys.md).
 
@@ -8,13 +8,13 @@ Found by a model tester of the clients. It is a remainder of [bug 37](037-cluste
 
 **Cause.** A node remembers only in memory for which partitions a client can have seen it listed. Bug 37 assumed that a client reads the topology again after a lost connection, but redis-py replaces an idle one silently.
 
-**Fix.** A node that starts on a data directory that has been used covers every partition of which it has a replica, since it can have led any of them.
+**Fix.** A node that has run before covers every partition. It can have been listed for any: also for one that has moved away, or that had no known leader when a client asked.
+The first fix covered only its replicas, and took a node with an empty disk for new. `StartHistory` now keeps a mark for each node in the site's queue, at the current format level.
 
-Rejected on paper: storing the record on the disk. That is a new format, and after one rolling restart it would list the same partitions.
+Rejected on paper: storing the partitions that a node has led, which after one rolling restart are all. And taking a node for restarted if the site has a placement or records at its start, which also holds for the slower nodes of a new cluster.
 
-**What remains.** A restarted node does not cover a partition that it was listed for without having its replica now: one that has moved away, or, with more nodes than replicas, one that had no known leader when the client asked.
-A node that has got an empty disk counts as new until its next restart. No fix of these was attempted. `ScanCoverageTest.coversAPartitionThatANodeHasLedBeforeItLostItsDisk` is expected to fail; the other cases have no test.
+A site that is rebuilt has a new queue, and so counts as new.
 
-**Cost.** Once the nodes have restarted, a scan of all masters can return each key once for each replica; a model tester's cluster returned no repeats. A restart had already left repeats at the node that led meanwhile. The standalone port is unchanged.
+**Cost.** Once the nodes have restarted, a scan of all masters returns each key once for each node. Redis allows repeats. The standalone port is unchanged.
 
-**Test.** `ScanCoverageTest.coversEveryReplicaOfANodeThatHasRestarted`. On real processes, the tester's scans now return all 200 keys.
+**Test.** `ScanCoverageTest.coversEveryPartitionAtANodeThatHasRestarted`, and `StartHistoryTest`, which replaces an expected failure that had no queue. On real processes, the tester's scans now return all 200 keys.

@@ -28,7 +28,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [196](196-takeover-exceeds-log-limit.md) | A takeover's merge exceeds `queue.max_size` | partly fixed; the rest is a limit |
 | [206](206-chain-outgrows-zookeeper.md) | A log with 65,000 untrimmed epochs cannot be opened again | partly fixed |
 | [216](216-slow-reader-is-shed.md) | A client that read its replies slowly was taken for stalled | partly fixed |
-| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | partly fixed |
 | [228](228-repeated-import-revives-purged-key.md) | A repeated import inserts a key again that was deleted and purged since | partly fixed; the rest is a limit |
 | [260](260-full-sites-wait-for-each-other.md) | Sites that fill their queue disks during one cut never recover | partly fixed |
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
@@ -36,7 +35,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
-| [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | partly fixed |
 
 ## Fixed, refuted or not reproduced
 
@@ -180,6 +178,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [213](213-hdel-deletes-for-restricted-identity.md) | An identity with excluded fields deleted a record with `HDEL` | fixed |
 | [214](214-partial-token-list.md) | A 431 returned a token that covered only some of the request's | fixed |
 | [215](215-write-follows-refused-retry.md) | A pipelined write ran after a refused retry to its key | fixed |
+| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | fixed |
 | [218](218-scan-skips-cluster-check.md) | A client of another cluster could scan, pull and send admin commands | fixed |
 | [220](220-last-entry-keeps-erased-values.md) | The last entry of an idle log was never trimmed | fixed |
 | [221](221-feed-counts-idle-time-as-outage.md) | `ChangeFeed` counted its consumer's idle time as an outage | fixed |
@@ -246,6 +245,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [333](333-failed-condition-has-no-token.md) | A command's failed condition shows a version, but returns no session token | fixed |
 | [345](345-header-closes-redis-connection.md) | At full buffers, input with only a command's header closed a Redis connection | fixed |
 | [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | fixed |
+| [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | fixed |
 | [348](348-record-get-passes-retry.md) | After READONLY, a RECORD.GET at a higher level passed the retry of a write | fixed |
 | [380](380-token-weakens-default-read.md) | A session token weakened a read that named no level | fixed |
 | [381](381-comma-in-selected-field.md) | A selected field whose name has a comma vanished | fixed |

@@ -19,7 +19,11 @@ public final class TestSocket implements AutoCloseable {
   private final InputStream input;
 
   public TestSocket(int port) throws IOException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    this(port, InetAddress.getLoopbackAddress());
+  }
+
+  public TestSocket(int port, InetAddress source) throws IOException {
+    socket = new Socket(InetAddress.getLoopbackAddress(), port, source, 0);
     socket.setSoTimeout(TIMEOUT_MILLIS);
     input = new BufferedInputStream(socket.getInputStream());
   }

@@ -27,7 +27,7 @@ public final class FormatVersions {
 
   public static Map<String, Integer> getVersions(FormatLevel level) {
     Map<String, Integer> versions = new TreeMap<>(QueueFormats.getVersions(level));
-    versions.put("wire_protocol", HelloFrame.VERSION);
+    versions.put("wire_protocol", level.select(HelloFrame.VERSION, 6));
     versions.put("peer_message", level.select(MessageCodec.FORMAT_VERSION, 6));
     versions.put("node_message", NodeMessage.VERSION);
     versions.put("placement", PlacementFormat.VERSION);

@@ -34,7 +34,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   private final ArrivalTracker arrivals;
   private final ConnectionLimits limits;
-  private final AtomicLong sharedUsage;
+  private final BufferUsage.Client usage;
   private final BooleanSupplier portFull;
   private final @Nullable BooleanSupplier overflowAdmission;
   private final AtomicLong heldBytes = new AtomicLong();
@@ -52,14 +52,14 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   ConnectionGuard(
       ArrivalTracker arrivals,
       ConnectionLimits limits,
-      AtomicLong sharedUsage,
+      BufferUsage.Client usage,
       BooleanSupplier portFull,
       @Nullable BooleanSupplier overflowAdmission) {
     this.overflowAdmission = overflowAdmission;
     this.arrivals = arrivals;
     this.portFull = portFull;
     this.limits = limits;
-    this.sharedUsage = sharedUsage;
+    this.usage = usage;
   }
 
   @Override
@@ -143,17 +143,22 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   boolean charge(long bytes) {
     long excess = heldBytes.addAndGet(bytes) - ALLOWANCE_BYTES;
     long excessChange = Math.max(excess, 0) - Math.max(excess - bytes, 0);
-    return excessChange == 0 || sharedUsage.addAndGet(excessChange) <= limits.sharedBytes();
+    return excessChange == 0 || usage.addBytes(excessChange) <= limits.sharedBytes();
   }
 
   /**
    * Accounts for a result, unless it exceeds the budget. A connection that holds an eighth of that
-   * leaves the last eighth to the others.
+   * leaves the last eighth to the others, and a client address that does the last sixteenth.
    */
   boolean tryChargeResult(long bytes) {
     long reservedBytes = limits.sharedBytes() / 8;
-    if (heldBytes.get() > Math.max(reservedBytes, ALLOWANCE_BYTES)
-        && sharedUsage.get() + bytes > limits.sharedBytes() - reservedBytes) {
+    long remainingBytes = limits.sharedBytes() - usage.getTotalBytes() - bytes;
+    long connectionBytes = heldBytes.get();
+    if ((connectionBytes > Math.max(reservedBytes, ALLOWANCE_BYTES)
+            && remainingBytes < reservedBytes)
+        || (connectionBytes + bytes > ALLOWANCE_BYTES
+            && usage.getBytes() > reservedBytes
+            && remainingBytes < reservedBytes / 2)) {
       return false;
     }
     boolean isCharged = charge(bytes);
@@ -170,12 +175,12 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   /** Returns true if this connection draws on the shared budget, and half of that is in use. */
   boolean isBudgetLow() {
-    return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;
+    return heldBytes.get() > ALLOWANCE_BYTES && usage.getTotalBytes() > limits.sharedBytes() / 2;
   }
 
   /** Returns true if reading ahead still leaves the port clear of {@link #isBudgetLow}. */
   boolean hasReadAheadBudget() {
-    return sharedUsage.get() < limits.sharedBytes() * 2 / 5;
+    return usage.getTotalBytes() < limits.sharedBytes() * 2 / 5;
   }
 
   long getHeldBytes() {

@@ -16,10 +16,10 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One or more server sockets whose connections share one set of {@link ConnectionLimits}. */
@@ -61,7 +61,7 @@ public final class Listener implements AutoCloseable {
   private final @Nullable NodeTls tls;
   private final OverflowConnections overflow;
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
-  private final AtomicLong sharedUsage = new AtomicLong();
+  private final BufferUsage usage = new BufferUsage();
   private final ChannelGroup connections =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -129,11 +129,13 @@ public final class Listener implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.createServerHandler());
     }
+    BufferUsage.Client client = usage.addConnection(getClientAddress(channel));
+    channel.closeFuture().addListener(_ -> client.removeConnection());
     ConnectionGuard guard =
         new ConnectionGuard(
             arrivals,
             limits,
-            sharedUsage,
+            client,
             () -> connections.size() >= limits.maxConnections(),
             overflows ? () -> overflow.tryAdmit(channel) : null);
     if (protocol.requiresCredential() && excessCount <= 0) {
@@ -146,6 +148,13 @@ public final class Listener implements AutoCloseable {
           .pipeline()
           .fireUserEventTriggered(new ConnectionGuard.Overload(guard.describeConnectionLimit()));
     }
+  }
+
+  /** A connection that has been reset already may have no address. */
+  private static InetAddress getClientAddress(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : InetAddress.getLoopbackAddress();
   }
 
   /**
@@ -206,7 +215,7 @@ public final class Listener implements AutoCloseable {
 
   /** Returns the part of {@link ConnectionLimits#sharedBytes} that is in use. */
   public long getBufferedBytes() {
-    return sharedUsage.get();
+    return usage.getTotalBytes();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.lineal.config.Settings;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -335,22 +336,25 @@ final class ConnectionLimitsTest {
 
   /** Each connection holds less than an eighth of the budget, behind a write. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 217: one client can fill the buffers with the reads of many connections",
-      withExceptions = AssertionError.class)
-  void largeReadsOfManyConnectionsLeaveRoomForThoseOfAnother() throws IOException {
+  void largeReadsOfManyConnectionsLeaveRoomForThoseOfAnotherAddress() throws IOException {
     List<TestSocket> held = new ArrayList<>();
-    try (TestNode node = startNode(16, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
-        TestSocket other = connectToRedis(node)) {
+    try (TestNode node = startNode(32, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket other =
+            new TestSocket(node.getConfig(0).respPort(), InetAddress.ofLiteral("127.0.0.2"))) {
       node.getSite().update("b", Map.of("_string", "x".repeat(100_000)));
-      while (held.size() < 11) {
-        var _ = node.getSite().holdNextWrite();
+      while (held.size() < 30) {
+        CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+        int readCount = node.getSite().getReadCount();
         held.add(connectToRedis(node));
-        held.getLast().send("HSET a x 1\r\nMGET b b b b\r\n");
-        await().until(() -> getBufferedBytes(node) > 360_000.0 * held.size());
+        held.getLast().send("HSET a x 1\r\nMGET b b\r\n");
+        await()
+            .until(
+                () ->
+                    gate.getNumberOfDependents() > 0 && node.getSite().getReadCount() > readCount);
       }
+      await().until(() -> getBufferedBytes(node) > 3_600_000);
 
-      assertThat(other.call("EXISTS b b b b")).isEqualTo(":4");
+      await().during(Duration.ofMillis(300)).until(() -> other.call("EXISTS b b").equals(":2"));
     } finally {
       for (TestSocket socket : held) {
         socket.close();

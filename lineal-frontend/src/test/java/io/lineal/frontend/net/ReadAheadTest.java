@@ -1,14 +1,15 @@
 package io.lineal.frontend.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.Limits;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 final class ReadAheadTest {
@@ -18,7 +19,11 @@ final class ReadAheadTest {
   private final ReadAhead readAhead =
       new ReadAhead(
           new ConnectionGuard(
-              ArrivalTracker.createForServer(), limits, new AtomicLong(), () -> false, null),
+              ArrivalTracker.createForServer(),
+              limits,
+              new BufferUsage().addConnection(InetAddress.getLoopbackAddress()),
+              () -> false,
+              null),
           /* readsRepliesLate= */ true);
 
   @Test
@@ -37,6 +42,23 @@ final class ReadAheadTest {
     assertThat(readAhead.shouldShedRequest()).isFalse();
 
     runStallTimer(() -> {});
+    assertThat(readAhead.shouldShedRequest()).isTrue();
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void waitsTwentySecondsForTheReaderOfABulkLoad() {
+    channel.freezeTime();
+    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
+    output.addMessage(Unpooled.wrappedBuffer(new byte[100_000]), 100_000, channel.newPromise());
+    output.addFlush();
+    readAhead.updateState(channel, /* hasWaitingRequests= */ true, /* isBulk= */ true, () -> {});
+
+    channel.advanceTimeBy(19, SECONDS);
+    channel.runScheduledPendingTasks();
+    assertThat(readAhead.shouldShedRequest()).isFalse();
+    channel.advanceTimeBy(1, SECONDS);
+    channel.runScheduledPendingTasks();
     assertThat(readAhead.shouldShedRequest()).isTrue();
     channel.finishAndReleaseAll();
   }
