@@ -38,6 +38,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 ## Sites and nodes
 
+- [The format level: upgrades without a stop](format-level.md)
 - [Draining a site](site-drain.md)
 - [Rebuilding a site that has lost its disks](site-rebuild.md)
 - [Taking over a lost site](site-takeover.md)

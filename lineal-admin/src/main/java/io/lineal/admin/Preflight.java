@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * the nodes of that site, with the certificate of {@code node} if the cluster is secured.
  */
 public record Preflight(ClusterConfig config, NodeConfig node) {
+  private static final int MIN_REDUNDANT_COUNT = 2;
+
   /**
    * Returns what must end before the restart.
    *
@@ -62,7 +64,15 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
     if (leader.isEmpty()) {
       return Optional.of("the preferred node does not lead partition " + partition);
     }
-    return leader.get().synchronizedStandbyCount() < config.replicaCount() - 1
+    // A raised replica count takes effect only after the restarts, so it cannot be their condition.
+    long runningCount =
+        reports.stream()
+            .flatMap(NodeStatus::streamReplicas)
+            .filter(replica -> replica.partition() == partition)
+            .count();
+    long requiredCount =
+        Math.min(config.replicaCount(), Math.max(runningCount, MIN_REDUNDANT_COUNT));
+    return leader.get().synchronizedStandbyCount() < requiredCount - 1
         ? Optional.of(
             String.format(Locale.ROOT, "partition %d has a standby that is not current", partition))
         : Optional.empty();

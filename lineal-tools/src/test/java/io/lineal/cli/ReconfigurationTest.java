@@ -37,7 +37,7 @@ final class ReconfigurationTest {
   @BeforeAll
   void startCluster() throws IOException {
     secured =
-        new SecuredCluster(/* siteCount= */ 1, /* storageNodeCount= */ 2, /* queueNodeCount= */ 3);
+        new SecuredCluster(/* siteCount= */ 1, /* storageNodeCount= */ 3, /* queueNodeCount= */ 3);
     cluster = secured.getCluster();
   }
 
@@ -55,7 +55,7 @@ final class ReconfigurationTest {
               JsonNode report = secured.runCommand("upgrade", "status", "--json").parseJson();
               assertThat(report.path("level").asText()).isEqualTo("CURRENT");
               assertThat(report.path("nodes").findValuesAsText("state"))
-                  .hasSize(5)
+                  .hasSize(6)
                   .containsOnly("FINALIZED");
             });
 
@@ -81,6 +81,7 @@ final class ReconfigurationTest {
               "--set",
               "storage.threads=1",
               nodes.getFirst().name(),
+              nodes.get(1).name(),
               nodes.getLast().name())
           .assertSuccess();
 
@@ -97,6 +98,29 @@ final class ReconfigurationTest {
           .filteredOn(replica -> replica.node() == nodes.getFirst().id())
           .map(Topology.Replica::shard)
           .containsOnly(0);
+    }
+  }
+
+  @Test
+  void replicaCountRises() throws IOException {
+    Path file = cluster.getConfigFile();
+    Files.writeString(file, Files.readString(file).replace("replicas = 2", "replicas = 3"));
+
+    for (StorageNodeConfig node : secured.getSite().storageNodes()) {
+      secured.runCommand("cluster", "restart", node.name()).assertSuccess();
+    }
+
+    try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
+      await()
+          .atMost(SecuredCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(client.getAdmin().getTopology().partitions())
+                      .allSatisfy(
+                          partition ->
+                              assertThat(partition.replicas())
+                                  .filteredOn(Topology.Replica::readable)
+                                  .hasSize(3)));
     }
   }
 

@@ -109,6 +109,10 @@ class UpgradeTest {
   @Test
   @Order(1)
   void sessionTokenSeesItsLastWriteAtTheOtherSite() {
+    checkSessionToken();
+  }
+
+  private void checkSessionToken() {
     RecordState expected =
         Objects.requireNonNull(fixture.getFinalRecords().get(fixture.sessionKey()));
     Session session = clients.getLast().restoreSession(fixture.sessionToken());
@@ -120,6 +124,10 @@ class UpgradeTest {
   @Test
   @Order(2)
   void everyReplicaHasEveryRecord() {
+    checkFinalRecords();
+  }
+
+  private void checkFinalRecords() {
     checkReplicas(fixture.getFinalRecords().values());
     runCommand("verify", "--directory", cluster.getDirectory()).assertSuccess();
   }
@@ -137,6 +145,10 @@ class UpgradeTest {
   @Test
   @Order(4)
   void feedContinuesFromItsPosition() throws IOException, InterruptedException {
+    checkFeedPosition();
+  }
+
+  private void checkFeedPosition() throws IOException, InterruptedException {
     String position = Files.readString(directory.resolve("feed.position")).strip();
     ChangeFeed feed = ChangeFeed.open(clients.getLast(), FeedPosition.parse(position));
     Map<String, RecordState> records = fixture.getSavedRecords();
@@ -196,6 +208,26 @@ class UpgradeTest {
 
   @Test
   @Order(7)
+  void finalizationKeepsRecordsTokensAndFeedPositions() throws IOException, InterruptedException {
+    assertThat(
+            runCommand("upgrade", "status", "--directory", cluster.getDirectory())
+                .assertSuccess()
+                .output())
+        .contains("format level: previous; ready for");
+
+    assertThat(
+            runCommand("upgrade", "finalize", "--directory", cluster.getDirectory())
+                .assertSuccess()
+                .output())
+        .contains("format level: current; the upgrade is finalized");
+
+    checkSessionToken();
+    checkFinalRecords();
+    checkFeedPosition();
+  }
+
+  @Test
+  @Order(8)
   void everyRecordTakesItsNextVersionAndSurvivesARestart() throws IOException {
     Map<String, String> fields = Map.of("upgraded", "yes");
     Collection<RecordState> records = fixture.getFinalRecords().values();
@@ -221,7 +253,7 @@ class UpgradeTest {
   }
 
   @Test
-  @Order(8)
+  @Order(9)
   void siteIsAddedAndRemoved() {
     Path path = cluster.getDirectory();
     runCommand("site", "add", "--directory", path, "--site", "sa-east").assertSuccess();
@@ -230,7 +262,7 @@ class UpgradeTest {
   }
 
   @Test
-  @Order(9)
+  @Order(10)
   void releasedJavaClientWorks() throws IOException, InterruptedException {
     Stream<String> releasedJars =
         Stream.of("client", "protocol", "net")
