@@ -37,7 +37,7 @@ public final class RefusedException extends LinealException {
   }
 
   /** {@code siteMask} has a bit for each site ID. */
-  static RefusedException forUnreachableSites(int siteMask, List<String> siteNames) {
+  public static RefusedException forUnreachableSites(int siteMask, List<String> siteNames) {
     String names =
         IntStream.range(0, Limits.MAX_SITE_COUNT)
             .filter(site -> (siteMask & (1 << site)) != 0)

@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.ChannelDuplexHandler;
@@ -17,6 +18,7 @@ final class CutDetector extends ChannelDuplexHandler {
   private static final int INTERVAL_SECONDS = 1;
   private static final int PROBE_COUNT = 2;
   private static final long MAX_SILENCE_MILLIS = SECONDS.toMillis(PROBE_COUNT * INTERVAL_SECONDS);
+  private static final long MAX_ACK_DELAY_MILLIS = 200;
 
   private final EpollSocketChannel channel;
   private boolean isCheckScheduled;
@@ -54,10 +56,18 @@ final class CutDetector extends ChannelDuplexHandler {
       return;
     }
     EpollTcpInfo info = channel.tcpInfo();
-    if (info.retransmits() > 0 && info.lastAckRecv() >= MAX_SILENCE_MILLIS) {
+    if (info.retransmits() > 0
+        && info.lastAckRecv() >= MAX_SILENCE_MILLIS
+        && isLastSegmentUnanswered(info)) {
       var _ = channel.close();
     } else if (info.unacked() > 0) {
       scheduleCheck();
     }
+  }
+
+  /** A reader with a full buffer drops segments too, but its host answers each of them. */
+  private static boolean isLastSegmentUnanswered(EpollTcpInfo info) {
+    return info.lastDataSent() < info.lastAckRecv()
+        && info.lastDataSent() > 2 * MICROSECONDS.toMillis(info.rtt()) + MAX_ACK_DELAY_MILLIS;
   }
 }

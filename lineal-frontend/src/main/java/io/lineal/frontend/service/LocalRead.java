@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A read that asks this node's replica directly, which saves a round trip through a loopback socket
  * (journal/frontend-read-path.md). The replica applies the same rules as to any read. If it gives
- * no record, the client takes over for the rest of the timeout, with its routing and retries.
+ * no record and no final refusal, the client takes over for the rest of the timeout, with its
+ * routing and retries.
  */
 final class LocalRead implements Responder {
   /** A leader that cannot confirm its epoch must leave time for a retry at its successor. */
@@ -75,6 +76,11 @@ final class LocalRead implements Responder {
         VersionedRecord record = new VersionedRecord(key, Arrays.copyOf(bytes, length), level);
         List<byte[]> fieldNames = options.fieldNames();
         result.complete(fieldNames == null ? record : record.selectFields(fieldNames));
+      } else if (level == ReadLevel.LATEST && status == Status.OVERLOADED) {
+        result.completeExceptionally(new RefusedException(status));
+      } else if (status == Status.UNREACHABLE && affectedCount != 0) {
+        result.completeExceptionally(
+            RefusedException.forUnreachableSites(affectedCount, node.getSiteNames()));
       } else {
         readThroughClient();
       }
