@@ -107,6 +107,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [Threading and batching in the storage node](threading-and-batching.md)
 - [CPU and allocation on the request path](request-path.md)
+- [Reads off the write path](read-path.md)
 - [The CPU that a lightly loaded cluster uses](fixed-cost.md)
 - [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md)
 - [Where the main job's CPU and tail latency go](cpu-placement.md)
