@@ -2,7 +2,6 @@ package io.lineal.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 
@@ -16,11 +15,6 @@ public final class ThreadReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllo
 
   private static final FastThreadLocal<ByteBuf> BUFFERS =
       new FastThreadLocal<>() {
-        @Override
-        protected ByteBuf initialValue() {
-          return PooledByteBufAllocator.DEFAULT.directBuffer(CAPACITY_BYTES, CAPACITY_BYTES);
-        }
-
         @Override
         protected void onRemoval(ByteBuf buffer) {
           buffer.release();
@@ -42,10 +36,11 @@ public final class ThreadReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllo
 
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        ByteBuf buffer = BUFFERS.get();
-        if (buffer.refCnt() > 1) {
+        ByteBuf buffer = BUFFERS.getIfExists();
+        if (buffer == null || buffer.refCnt() > 1) {
           BUFFERS.remove();
-          buffer = BUFFERS.get();
+          buffer = allocator.directBuffer(CAPACITY_BYTES, CAPACITY_BYTES);
+          BUFFERS.set(buffer);
         }
         return buffer.clear().retain();
       }

@@ -131,10 +131,11 @@ public final class IncarnationGuard {
       awaitingAnswer = false;
     }
     // An outdated membership may lack voters, so a confirmation by its answers must not last.
-    confirmed |=
-        hasCurrentMembership.getAsBoolean()
-            && replica.state().isServing()
-            && isConfirmedByAnswers();
+    confirmed =
+        confirmed
+            || (hasCurrentMembership.getAsBoolean()
+                && replica.state().isServing()
+                && isConfirmedByAnswers());
     // A rebuild keeps its answers, because it can end during a cut and has not stopped.
     if (replica.state().isServing()) {
       answersBySite.values().removeIf(this::isOutdated);
@@ -188,7 +189,7 @@ public final class IncarnationGuard {
     }
     if (isCurrent) {
       answersBySite.put(site, new Answer(remote, cursor, runtime.getNanos()));
-      awaitingAnswer &= !hasQuorum();
+      awaitingAnswer = awaitingAnswer && !hasQuorum();
       if (isConfirmed()) {
         nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
       }

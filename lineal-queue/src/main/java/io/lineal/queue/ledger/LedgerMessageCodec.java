@@ -69,8 +69,12 @@ public final class LedgerMessageCodec {
 
   /** Returns a frame, with its length. */
   public static ByteBuf encode(LedgerMessage message, ByteBufAllocator allocator) {
-    ByteBuf frame = allocator.ioBuffer(SMALL_FRAME_BYTES + getEntryBytes(message)).writeInt(0);
-    writeMessage(frame, message);
+    return writeFrame(allocator.ioBuffer(SMALL_FRAME_BYTES + getEntryBytes(message)), message);
+  }
+
+  /** Like {@link #encode}, into the empty buffer {@code frame}, which it returns. */
+  public static ByteBuf writeFrame(ByteBuf frame, LedgerMessage message) {
+    writeMessage(frame.writeInt(0), message);
     return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
   }
 

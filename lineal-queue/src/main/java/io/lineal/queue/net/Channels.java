@@ -1,5 +1,6 @@
 package io.lineal.queue.net;
 
+import io.lineal.net.ThreadReceiveBuffer;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -42,13 +43,15 @@ public final class Channels {
   }
 
   /** One pass of the loop reads at most 16 times {@code maxReadBytes} from {@code channel}. */
-  static void configureChannel(Channel channel, int maxReadBytes) {
+  static void configureChannel(Channel channel, int maxReadBytes, boolean usesTls) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel
         .config()
         .setAllocator(PooledByteBufAllocator.DEFAULT)
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(4 << 10, 32 << 10, maxReadBytes)
-                .maxMessagesPerRead(16));
+            usesTls
+                ? new AdaptiveRecvByteBufAllocator(4 << 10, 32 << 10, maxReadBytes)
+                    .maxMessagesPerRead(16)
+                : new ThreadReceiveBuffer(16 * maxReadBytes / ThreadReceiveBuffer.CAPACITY_BYTES));
   }
 }

@@ -108,7 +108,7 @@ public final class LedgerServer implements Closeable {
       var _ = channel.close();
       return;
     }
-    Channels.configureChannel(channel, MAX_READ_BYTES);
+    Channels.configureChannel(channel, MAX_READ_BYTES, tls != null);
     channel.config().setWriteBufferWaterMark(READ_PAUSE_BYTES);
     if (tls != null) {
       SslHandler handler = tls.createServerHandler();
@@ -173,9 +173,7 @@ public final class LedgerServer implements Closeable {
       if (channel.isActive()
           && session.isWelcomeCurrent()
           && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
-        var _ =
-            channel.writeAndFlush(
-                LedgerMessageCodec.encode(message, channel.alloc()), channel.voidPromise());
+        MessageSender.sendMessage(channel, tls != null, message);
       } else {
         var _ = channel.close();
       }

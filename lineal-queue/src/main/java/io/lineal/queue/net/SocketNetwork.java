@@ -8,7 +8,6 @@ import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
 import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage;
-import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
@@ -129,7 +128,7 @@ public final class SocketNetwork implements Network {
     }
 
     private void addHandlers(Channel created) {
-      Channels.configureChannel(created, MAX_READ_BYTES);
+      Channels.configureChannel(created, MAX_READ_BYTES, tls != null);
       if (tls != null) {
         HostPort address = target.dialer().getTarget();
         created
@@ -189,10 +188,7 @@ public final class SocketNetwork implements Network {
 
     @Override
     public void send(LedgerMessage message) {
-      Channel connected = requireNonNull(channel);
-      var _ =
-          connected.writeAndFlush(
-              LedgerMessageCodec.encode(message, connected.alloc()), connected.voidPromise());
+      MessageSender.sendMessage(requireNonNull(channel), tls != null, message);
     }
 
     @Override
