@@ -17,8 +17,8 @@ final class ClosedLoopDetector {
   /** Independent requests miss this many of their expected arrivals with a probability of 1e-5. */
   private static final int MIN_MISSING_COUNT = 12;
 
-  /** One stall of the clients is no evidence, so it takes two probes. */
-  private static final int MAX_MISSING_COUNT_PER_PROBE = MIN_MISSING_COUNT * 3 / 4;
+  /** Clients that lack CPU time often stall during a probe, so it takes three in a row. */
+  private static final int MAX_MISSING_COUNT_PER_PROBE = MIN_MISSING_COUNT / 3;
 
   /** A closed loop outlasts one probe with a late request, but not two in a row. */
   private static final int DECAY_DIVISOR = 3;
@@ -60,9 +60,12 @@ final class ClosedLoopDetector {
     hasSharedEntry |= itemCount > 1;
     long periodNanos = nowNanos - periodStartNanos;
     if (isProbing && nowNanos - probeEndNanos >= 0) {
-      double expectedCount = (double) silenceNanos * periodRequestCount / periodNanos;
+      double requestsPerNano = (double) periodRequestCount / periodNanos;
+      double expectedCount = requestsPerNano * silenceNanos;
+      // Without pauses, each writer of a closed loop sends several requests per interval.
+      boolean hasKeptRate = isClosedLoop() && requestCount > requestsPerNano * intervalNanos / 2;
       missingCount =
-          silenceNanos < intervalNanos / 4
+          silenceNanos < intervalNanos / 4 || hasKeptRate
               ? missingCount / DECAY_DIVISOR
               : Math.min(
                   missingCount + Math.min(expectedCount, MAX_MISSING_COUNT_PER_PROBE),

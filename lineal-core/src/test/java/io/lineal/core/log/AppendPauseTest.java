@@ -56,6 +56,17 @@ final class AppendPauseTest {
   }
 
   @Test
+  void stallsOfTheClientsSeldomEndThePauses() {
+    Site site = new Site(/* partitionCount= */ 1, INTERVAL);
+    site.requestsPerSecond = 5000;
+    site.stallsPerSecond = 200;
+
+    site.run(100 * SECOND);
+
+    assertThat(site.entryCount).isLessThan(100 * 140);
+  }
+
+  @Test
   void independentRequestsShareEntries() {
     assertThat(simulateRequestsPerEntry(600)).isGreaterThan(3.5);
   }
@@ -102,6 +113,9 @@ final class AppendPauseTest {
     private final List<Leader> leaders;
     private final PriorityQueue<Long> writerArrivals = new PriorityQueue<>();
     private int requestsPerSecond;
+    private int stallsPerSecond;
+    private int dueCount;
+    private long stallEndNanos;
     private long nowNanos;
     private long requestCount;
     private long entryCount;
@@ -127,11 +141,26 @@ final class AppendPauseTest {
           writerArrivals.remove();
           submitRequest().openWriterCount++;
         }
-        if (random.nextDouble() < (double) requestsPerSecond * STEP_NANOS / SECOND) {
-          submitRequest();
-        }
+        submitIndependentRequests();
         leaders.forEach(this::sealIfDue);
       }
+    }
+
+    /** Those that are due during a stall of up to 6 ms are sent at its end. */
+    private void submitIndependentRequests() {
+      dueCount += drawEvent(requestsPerSecond) ? 1 : 0;
+      if (nowNanos >= stallEndNanos) {
+        for (; dueCount > 0; dueCount--) {
+          submitRequest();
+        }
+        if (drawEvent(stallsPerSecond)) {
+          stallEndNanos = nowNanos + random.nextLong(6 * MILLISECOND);
+        }
+      }
+    }
+
+    private boolean drawEvent(int eventsPerSecond) {
+      return random.nextDouble() < (double) eventsPerSecond * STEP_NANOS / SECOND;
     }
 
     private Leader submitRequest() {
