@@ -119,6 +119,7 @@ class ArchitectureTest {
                     "java.util",
                     "java.util.function",
                     "java.util.stream",
+                    "net.jpountz.lz4",
                     "org.jspecify..",
                     "org.slf4j")
                 .or(belongToAnyOf(Duration.class, TimeUnit.class, Executor.class)))

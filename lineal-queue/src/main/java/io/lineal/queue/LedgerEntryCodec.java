@@ -1,6 +1,8 @@
 package io.lineal.queue;
 
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.FormatLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,18 +12,31 @@ import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
- * The body of a stored entry is {@code format:1 length:4 data}. The data is LZ4 if that is shorter.
+ * The body of a stored entry is {@code format:1 length:4 data}. The data is an entry that its
+ * writer has {@linkplain LogEntry#pack packed}, or else LZ4 if that is shorter.
  */
 final class LedgerEntryCodec {
   private static final byte FORMAT_PLAIN = 1;
   private static final byte FORMAT_LZ4 = 2;
-  static final int HIGHEST_FORMAT = FORMAT_LZ4;
+  private static final byte FORMAT_PACKED = 3;
   private static final int HEADER_BYTES = 5;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
   private LedgerEntryCodec() {}
+
+  static int getHighestFormat(FormatLevel level) {
+    return level.select(FORMAT_LZ4, FORMAT_PACKED);
+  }
+
+  static ByteBuffer encodePacked(int entryLength, byte[] packedEntry) {
+    return ByteBuffer.allocate(HEADER_BYTES + packedEntry.length)
+        .put(FORMAT_PACKED)
+        .putInt(entryLength)
+        .put(packedEntry)
+        .flip();
+  }
 
   static ByteBuffer encode(byte[] entry) {
     byte[] stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(entry.length)];
@@ -46,8 +61,25 @@ final class LedgerEntryCodec {
       if (stored[0] == FORMAT_LZ4) {
         return decompressBody(stored, length);
       }
+      if (stored[0] == FORMAT_PACKED) {
+        return unpackBody(stored, length);
+      }
     }
     throw new IOException("a log entry of " + stored.length + " bytes has an unknown format");
+  }
+
+  private static byte[] unpackBody(byte[] stored, int length) throws IOException {
+    byte[] entry;
+    try {
+      entry = LogEntry.unpack(Arrays.copyOfRange(stored, HEADER_BYTES, stored.length));
+    } catch (RuntimeException e) {
+      throw new IOException("a log entry has a malformed packed body", e);
+    }
+    if (entry.length != length) {
+      throw new IOException(
+          "a log entry unpacks to " + entry.length + " bytes; expected " + length);
+    }
+    return entry;
   }
 
   private static byte[] decompressBody(byte[] stored, int length) throws IOException {

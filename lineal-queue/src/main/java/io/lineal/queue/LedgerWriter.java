@@ -110,6 +110,15 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public void append(byte[] entry) {
+    appendBody(entry, LedgerEntryCodec.encode(entry));
+  }
+
+  @Override
+  public void appendPacked(byte[] entry, byte[] packedEntry) {
+    appendBody(entry, LedgerEntryCodec.encodePacked(entry.length, packedEntry));
+  }
+
+  private void appendBody(byte[] entry, ByteBuffer body) {
     if (entry.length > PartitionLog.MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
           "an entry of " + entry.length + " bytes exceeds " + PartitionLog.MAX_ENTRY_BYTES);
@@ -117,7 +126,6 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    ByteBuffer body = LedgerEntryCodec.encode(entry);
     ledgers.getClient().dispatch(_ -> Objects.requireNonNull(quorumWriter).append(body));
   }
 

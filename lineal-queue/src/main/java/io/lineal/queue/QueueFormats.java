@@ -13,7 +13,7 @@ public final class QueueFormats {
   public static Map<String, Integer> getVersions(FormatLevel level) {
     Map<String, Integer> versions = new TreeMap<>();
     versions.put("queue_segment", LedgerStore.FORMAT_VERSION);
-    versions.put("queue_entry", LedgerEntryCodec.HIGHEST_FORMAT);
+    versions.put("queue_entry", LedgerEntryCodec.getHighestFormat(level));
     versions.put("queue_ledger_chain", LedgerChain.VERSION);
     versions.put("queue_identity", QueueIdentityFile.getVersion(level));
     versions.put("queue_disk_registry", DiskRegistry.VERSION);

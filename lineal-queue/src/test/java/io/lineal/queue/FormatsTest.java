@@ -3,6 +3,14 @@ package io.lineal.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeRun;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerIds;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +36,29 @@ final class FormatsTest {
 
     assertThat(LedgerEntryCodec.decode(stored)).isEqualTo(entry);
     assertThat(stored.length).isLessThanOrEqualTo(prefix.length + 60);
+    assertThatThrownBy(() -> LedgerEntryCodec.decode(Arrays.copyOf(stored, stored.length - 1)))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Property(seed = "1", tries = 50)
+  void restoresPackedEntries(@ForAll byte[] fields) throws IOException {
+    byte[] record = Arrays.copyOf(fields, RecordFormat.HEADER_BYTES + fields.length);
+    List<ChangeRun> runs =
+        List.of(ChangeRun.of(Change.createCopy(Key.of("user"), record, List.of()).bytes()).pack());
+    LogEntry entry =
+        LogEntry.create(
+            1,
+            2,
+            3,
+            4,
+            5,
+            new SequenceVector(),
+            Membership.createInitial(0, SiteSet.ofFirst(1)),
+            runs);
+
+    byte[] stored = LedgerEntryCodec.encodePacked(entry.bytes().length, entry.pack(runs)).array();
+
+    assertThat(LedgerEntryCodec.decode(stored)).isEqualTo(entry.bytes());
     assertThatThrownBy(() -> LedgerEntryCodec.decode(Arrays.copyOf(stored, stored.length - 1)))
         .isInstanceOf(IOException.class);
   }

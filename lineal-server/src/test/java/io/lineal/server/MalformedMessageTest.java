@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Named.named;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
@@ -115,7 +116,7 @@ class MalformedMessageTest {
     List<Message> messages =
         List.of(
             new Message.Pong(UNUSED_SITE, 0, new ClockReading(0, 0, 0)),
-            new Message.StreamBatch(UNUSED_SITE, epoch, 0, 1, Bytes.EMPTY),
+            new Message.StreamBatch(UNUSED_SITE, epoch, 0, 1, ChangeRun.EMPTY),
             new Message.MembershipReply(0, UNUSED_SITE, false, new SequenceVector(), membership),
             new Message.EndReply(
                 0, UNUSED_SITE, 0, new SequenceVector(UNUSED_SITE + 1), membership),

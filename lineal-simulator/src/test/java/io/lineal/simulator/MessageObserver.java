@@ -40,7 +40,7 @@ final class MessageObserver {
       case Message.Heartbeat heartbeat when !heartbeat.applied().isComplete() ->
           environment.count(Coverage.INCOMPLETE_REPLICA);
       case Message.StreamBatch batch
-          when batch.origin() != source.site && batch.mutations().length > 0 ->
+          when batch.origin() != source.site && batch.mutations().changes().length > 0 ->
           environment.count(Coverage.RELAY);
       case Message.ForwardReply reply when reply.copy().length > 0 ->
           environment.count(Coverage.RECORD_COPY);

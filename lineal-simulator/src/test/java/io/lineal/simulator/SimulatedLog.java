@@ -5,12 +5,15 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
+import io.lineal.protocol.FormatLevel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -346,6 +349,16 @@ final class SimulatedLog {
       long nanos = environment.loop.getNanos();
       lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);
+    }
+
+    @Override
+    public void appendPacked(byte[] entry, byte[] packedEntry) {
+      Violation.require(
+          Arrays.equals(LogEntry.unpack(packedEntry), entry)
+              && LogEntry.parse(entry).membership().formatLevel() == FormatLevel.CURRENT,
+          CONTRACT,
+          "a packed entry differs from its entry, or precedes the format level");
+      append(entry);
     }
 
     @Override

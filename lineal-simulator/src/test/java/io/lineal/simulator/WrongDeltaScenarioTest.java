@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.protocol.RecordFormat;
@@ -60,10 +61,10 @@ class WrongDeltaScenarioTest extends ScriptedScenario {
 
   private static byte[] alterDelta(byte[] message) {
     if (!(MessageCodec.decode(message) instanceof Message.StreamBatch batch)
-        || batch.mutations().length == 0) {
+        || batch.mutations().changes().length == 0) {
       return message;
     }
-    Change delta = new Change(batch.mutations(), 0);
+    Change delta = batch.mutations().readChanges().next();
     byte[] record = Arrays.copyOfRange(delta.bytes(), delta.getRecordOffset(), delta.getLength());
     RecordFormat.setState(record, delta.getVersion() + 64, delta.getNextMasterSite(), true);
     Change altered =
@@ -84,6 +85,6 @@ class WrongDeltaScenarioTest extends ScriptedScenario {
             batch.subscriberEpoch(),
             batch.subscriptionId(),
             batch.lastSequence(),
-            altered.bytes()));
+            ChangeRun.of(altered.bytes())));
   }
 }

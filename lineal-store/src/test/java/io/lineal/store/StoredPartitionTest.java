@@ -9,6 +9,7 @@ import io.lineal.core.ReplicaSettings;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
@@ -276,12 +277,17 @@ final class StoredPartitionTest {
   }
 
   private LogEntry createEntry(Change change, long createdMillis) {
-    ByteSink changes = new ByteSink(0);
-    change.write(changes);
     SequenceVector required = new SequenceVector();
     required.set(0, change.getSequence());
     return LogEntry.create(
-        1, 0, createdMillis, 0, 0, required, partition.state().getMembership(), changes);
+        1,
+        0,
+        createdMillis,
+        0,
+        0,
+        required,
+        partition.state().getMembership(),
+        List.of(ChangeRun.of(change.bytes())));
   }
 
   private void applyChange(Change change, long createdMillis) {

@@ -22,8 +22,21 @@ public final class ByteSink {
 
   public void ensureCapacity(int capacity) {
     if (capacity > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
+      resize(Math.max(capacity, 2 * bytes.length));
     }
+  }
+
+  /** Lets {@link #finish} return the array itself once the sink has {@code capacity} bytes. */
+  public void ensureExactCapacity(int capacity) {
+    if (capacity != bytes.length) {
+      resize(capacity);
+    }
+  }
+
+  private void resize(int capacity) {
+    byte[] resized = new byte[capacity];
+    System.arraycopy(bytes, 0, resized, 0, Math.min(size, bytes.length));
+    bytes = resized;
   }
 
   public ByteSink putByte(int value) {

@@ -40,6 +40,8 @@ public record Change(byte[] bytes, int offset) {
   /** Keeps a move or a copy of a very hot key within the size limit of a log entry. */
   public static final int MAX_RECENT_WRITE_COUNT = 250_000;
 
+  static final int HEADER_BYTES = 40;
+
   private static final int KIND = 4;
   private static final int FLAGS = 5;
   private static final int KEY_LENGTH = 6;
@@ -49,7 +51,6 @@ public record Change(byte[] bytes, int offset) {
   private static final int AFTER_ORIGIN = 32;
   private static final int RESULT = 34;
   private static final int RECENT_WRITE_COUNT = 36;
-  private static final int HEADER_BYTES = 40;
   private static final int MULTI_SITE_FLAG = 1;
   private static final int WIDE_RESULTS_FLAG = 2;
   private static final int DERIVATION_FLAG = 4;
@@ -284,7 +285,16 @@ public record Change(byte[] bytes, int offset) {
         bytes, getRecentWriteOffset(getRecentWriteCount()) + Integer.BYTES, getRecordOffset());
   }
 
+  /** Returns true if anything can lie between the key and the record. */
+  boolean hasExtension() {
+    return (bytes[offset + FLAGS] & (WIDE_RESULTS_FLAG | DERIVATION_FLAG)) != 0
+        || getRecentWriteCount() != 0;
+  }
+
   public int getRecordOffset() {
+    if (!hasExtension()) {
+      return offset + HEADER_BYTES + getKeyLength();
+    }
     int start = getRecentWriteOffset(getRecentWriteCount());
     return hasDerivation() ? start + Integer.BYTES + Bytes.getInt(bytes, start) : start;
   }

@@ -1,8 +1,12 @@
 package io.lineal.core.format;
 
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.Limits;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * One entry of a partition log: a format version, these header fields, then a run of {@link
@@ -50,17 +54,18 @@ public record LogEntry(
       long exportedSequence,
       SequenceVector required,
       Membership membership,
-      ByteSink changes) {
-    ByteSink header =
+      List<ChangeRun> runs) {
+    ByteSink output =
         new ByteSink(256)
             .putByte(getFormatVersion(membership.formatLevel()))
             .putLong(epoch)
             .putLong(loggedBytes);
     required.write(
-        header.putLong(createdMillis).putLong(deletionLimitMillis).putLong(exportedSequence));
-    membership.write(header);
-    byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
-    changes.copyTo(bytes, header.size());
+        output.putLong(createdMillis).putLong(deletionLimitMillis).putLong(exportedSequence));
+    membership.write(output);
+    int changesOffset = output.size();
+    output.ensureExactCapacity(changesOffset + sumLengths(runs, ChangeRun::changes));
+    runs.forEach(run -> output.put(run.changes()));
     return new LogEntry(
         epoch,
         loggedBytes,
@@ -69,8 +74,8 @@ public record LogEntry(
         exportedSequence,
         required,
         membership,
-        bytes,
-        header.size());
+        output.finish(),
+        changesOffset);
   }
 
   public static LogEntry parse(byte[] bytes) {
@@ -89,6 +94,41 @@ public record LogEntry(
         Membership.read(input),
         bytes,
         input.position());
+  }
+
+  /**
+   * Returns the encoding that is stored and pushed: the header after its i32 length, then the
+   * packed {@code runs}, from which this entry was created.
+   */
+  public byte[] pack(List<ChangeRun> runs) {
+    ByteSink output =
+        new ByteSink(Integer.BYTES + changesOffset + sumLengths(runs, ChangeRun::packed));
+    output.putInt(changesOffset).put(bytes, 0, changesOffset);
+    runs.forEach(run -> output.put(run.packed()));
+    return output.finish();
+  }
+
+  /**
+   * Returns the {@link #bytes} of the entry whose {@link #pack} returned {@code packed}.
+   *
+   * @throws RuntimeException if {@code packed} is malformed
+   */
+  public static byte[] unpack(byte[] packed) {
+    int headerBytes = Bytes.getInt(packed, 0);
+    Limits.checkRange("an entry's header length", headerBytes, 0, packed.length - Integer.BYTES);
+    byte[] bytes =
+        ChangePacker.unpack(
+            packed, Integer.BYTES + headerBytes, headerBytes, PartitionLog.MAX_ENTRY_BYTES);
+    System.arraycopy(packed, Integer.BYTES, bytes, 0, headerBytes);
+    return bytes;
+  }
+
+  private static int sumLengths(List<ChangeRun> runs, Function<ChangeRun, byte[]> encoding) {
+    int length = 0;
+    for (ChangeRun run : runs) {
+      length += encoding.apply(run).length;
+    }
+    return length;
   }
 
   public ChangeReader readChanges() {

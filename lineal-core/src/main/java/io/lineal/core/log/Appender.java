@@ -1,7 +1,8 @@
 package io.lineal.core.log;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
@@ -10,19 +11,13 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.core.spi.Transport;
+import io.lineal.protocol.FormatLevel;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** C1: gathers changes into entries, appends them, and applies each one once it is committed. */
 public final class Appender implements CommitLog, PartitionLog.Listener {
-  // X6: imports have this share of the pipeline, so neither they nor client writes starve.
-  private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
-
-  // X7: catch-up work leaves a part of that share to live imports.
-  private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
-
   /** About what a queue node adds to an entry: its address, checksums and padding. */
   private static final int QUEUE_HEADER_BYTES = 64;
 
@@ -33,29 +28,22 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final Listener listener;
   private final BatchPolicy policy;
   private final EpochConfirmer confirmer;
-  private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
-  private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
+  private final AppendBudget budget;
   private final SequenceVector appended;
-  private final ByteSink changes = new ByteSink(1024);
-  private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
-  private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
-  private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
-  private List<Runnable> callbacks = new ArrayList<>();
-  private List<Runnable> commitCallbacks = new ArrayList<>();
+  private final OpenEntry changes = new OpenEntry();
+  private final ArrayDeque<PendingEntry> sealed = new ArrayDeque<>();
+  private final ArrayDeque<PendingEntry> uncommitted = new ArrayDeque<>();
+  private final ArrayDeque<PendingEntry> unapplied = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushEntry;
+  private final Runnable appliedTask = this::handleApplied;
+  private PendingEntry.Waiters waiters = new PendingEntry.Waiters();
   private Membership membership;
   private int itemCount;
-  private int importBytes;
-  private int writeBytes;
   private int entryOverheadBytes = QUEUE_HEADER_BYTES;
   private long nextPosition;
   private long lastChangePosition;
   private long loggedBytes;
   private long exportedSequence;
-  private long addedBytes;
-  private long writeAllowanceBytes = Long.MAX_VALUE;
-  private long importAllowanceBytes = Long.MAX_VALUE;
-  private long pendingImportBytes;
-  private long pendingWriteBytes;
   private long uncommittedBytes;
   private long timerNanos;
   private boolean timerSet;
@@ -76,32 +64,6 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     boolean isImportAwaited();
   }
 
-  private static final class Batch {
-    private final long position;
-    private final LogEntry entry;
-    private final int importBytes;
-    private final int writeBytes;
-    private final List<Runnable> callbacks;
-    private final List<Runnable> commitCallbacks;
-    private long sentNanos;
-    private long committedNanos;
-
-    private Batch(
-        long position,
-        LogEntry entry,
-        int importBytes,
-        int writeBytes,
-        List<Runnable> callbacks,
-        List<Runnable> commitCallbacks) {
-      this.position = position;
-      this.entry = entry;
-      this.importBytes = importBytes;
-      this.writeBytes = writeBytes;
-      this.callbacks = callbacks;
-      this.commitCallbacks = commitCallbacks;
-    }
-  }
-
   /** Continues the log after the recovered entries, all of which {@code partition} has applied. */
   public Appender(Partition partition, PartitionLog.Writer writer, Lease lease, Listener listener) {
     this.partition = partition;
@@ -110,6 +72,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     this.lease = lease;
     this.listener = listener;
     this.policy = new BatchPolicy(runtime);
+    this.budget = new AppendBudget(runtime);
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
     this.confirmer = new EpochConfirmer(runtime, writer, lease, () -> listener.onApplied(0));
@@ -133,60 +96,49 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public void setMembership(Membership changed) {
     membership = changed;
     lastChangePosition = nextPosition;
-    countItem(/* isAwaited= */ true);
+    countItems(1, /* isAwaited= */ true);
   }
 
   @Override
   public boolean hasWriteCapacity() {
-    return writeAllowanceBytes > 0;
+    return budget.hasWriteCapacity();
   }
 
   @Override
   public boolean hasImportCapacity() {
-    // Where this site's writes are what delays the applier, imports keep an equal share.
-    long limitBytes = Math.clamp(pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
-    return pendingImportBytes < limitBytes && mayImport();
+    return budget.hasImportCapacity() && hasImportSpace();
   }
 
-  private boolean mayImport() {
-    return importAllowanceBytes > 0 && writer.getSpace() != QueueSpace.CRITICAL;
+  private boolean hasImportSpace() {
+    return writer.getSpace() != QueueSpace.CRITICAL;
   }
 
   @Override
   public int getCatchUpCapacityBytes() {
-    return mayImport() ? (int) Math.max(catchUpLimit.getBytes() - pendingImportBytes, 0) : 0;
+    return hasImportSpace() ? budget.getCatchUpCapacityBytes() : 0;
   }
 
   @Override
   public boolean hasRecordCopyCapacity() {
-    return hasWriteCapacity()
-        && pendingImportBytes
-            < MAX_PENDING_IMPORT_BYTES + runtime.settings().memoryLimits().getCopyBytes();
+    return budget.hasRecordCopyCapacity();
   }
 
-  /** Returns the size of all changes that have been added. */
-  long getAddedBytes() {
-    return addedBytes;
+  AppendBudget getBudget() {
+    return budget;
   }
 
   /** Returns the size of the appended entries up to {@code position} that are not applied yet. */
   long countUnappliedBytes(long position) {
     long byteCount = 0;
-    for (Batch batch : unapplied) {
-      byteCount += batch.position <= position ? batch.entry.bytes().length : 0;
+    for (PendingEntry pending : unapplied) {
+      byteCount += pending.position <= position ? pending.getLength() : 0;
     }
     return byteCount;
   }
 
-  /** O3: limits further changes. Writes and imports get half each, so that neither starves. */
-  void setAllowance(long byteCount) {
-    writeAllowanceBytes = byteCount / 2;
-    importAllowanceBytes = byteCount / 2;
-  }
-
   @Override
   public void appendCatchUpEntryIfFull() {
-    if (!closed && changes.size() >= Transport.CATCH_UP_MESSAGE_BYTES) {
+    if (!closed && changes.getByteCount() >= Transport.CATCH_UP_MESSAGE_BYTES) {
       sealEntry();
       appendSealedEntries();
     }
@@ -202,10 +154,10 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   /** Returns the entry at {@code position} if it has been appended and not applied yet. */
-  byte @Nullable [] findUnappliedEntry(long position) {
-    for (Batch batch : unapplied) {
-      if (batch.position == position) {
-        return batch.entry.bytes();
+  @Nullable PendingEntry findUnappliedEntry(long position) {
+    for (PendingEntry pending : unapplied) {
+      if (pending.position == position) {
+        return pending;
       }
     }
     return null;
@@ -213,29 +165,46 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void addOwnMutation(Change mutation, Runnable onApplied) {
-    addChange(mutation);
-    countItem(/* isAwaited= */ true);
-    policy.recordRequest();
+    prepareChange();
+    changes.addOwnMutation(mutation);
     appended.set(mutation.getOrigin(), mutation.getSequence());
-    writeAllowanceBytes -= mutation.getLength();
-    writeBytes += mutation.getLength();
-    pendingWriteBytes += mutation.getLength();
-    callbacks.add(onApplied);
+    budget.addWriteBytes(mutation.getLength());
+    waiters.writeBytes += mutation.getLength();
+    waiters.applyCallbacks.add(onApplied);
+    countRequest();
   }
 
   @Override
   public void addImport(Change mutation) {
-    boolean critical = mutation.getNextMasterSite() == runtime.getSite() || mutation.isMultiSite();
-    addImportedChange(mutation);
-    countItem(
-        critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
+    prepareImport(mutation.getLength());
+    changes.addChange(mutation);
     appended.set(mutation.getOrigin(), mutation.getSequence());
+    countImports(1, isAwaited(mutation));
+  }
+
+  @Override
+  public void addImports(ChangeRun mutations) {
+    prepareImport(mutations.changes().length);
+    changes.addImports(mutations);
+    int count = 0;
+    boolean isAwaited = false;
+    for (ChangeReader reader = mutations.readChanges(); reader.hasNext(); count++) {
+      Change mutation = reader.next();
+      appended.set(mutation.getOrigin(), mutation.getSequence());
+      isAwaited |= isAwaited(mutation);
+    }
+    countImports(count, isAwaited);
+  }
+
+  private boolean isAwaited(Change imported) {
+    return imported.getNextMasterSite() == runtime.getSite() || imported.isMultiSite();
   }
 
   @Override
   public void addCopy(Change copy) {
-    addImportedChange(copy);
-    countItem(/* isAwaited= */ true);
+    prepareImport(copy.getLength());
+    changes.addChange(copy);
+    countItems(1, /* isAwaited= */ true);
   }
 
   @Override
@@ -251,9 +220,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
       confirmer.addWaiter(onApplied);
       return;
     }
-    callbacks.add(onApplied);
-    countItem(/* isAwaited= */ true);
-    policy.recordRequest();
+    waiters.applyCallbacks.add(onApplied);
+    countRequest();
   }
 
   @Override
@@ -270,9 +238,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     if (confirmsWithoutEntry()) {
       confirmer.addWaiter(onConfirmed);
     } else {
-      commitCallbacks.add(onConfirmed);
-      countItem(/* isAwaited= */ true);
-      policy.recordRequest();
+      waiters.commitCallbacks.add(onConfirmed);
+      countRequest();
     }
   }
 
@@ -302,7 +269,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
-      runtime.scheduler().execute(this::flushEntry);
+      runtime.scheduler().execute(flushTask);
     }
   }
 
@@ -313,27 +280,38 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     writer.close();
   }
 
-  private void addImportedChange(Change change) {
-    addChange(change);
-    importBytes += change.getLength();
-    pendingImportBytes += change.getLength();
-    importAllowanceBytes -= change.getLength();
+  private void prepareImport(int byteCount) {
+    prepareChange();
+    budget.addImportBytes(byteCount);
+    waiters.importBytes += byteCount;
   }
 
-  private void addChange(Change change) {
-    if (BatchPolicy.isEntryFull(changes.size())) {
+  private void prepareChange() {
+    if (BatchPolicy.isEntryFull(changes.getByteCount())) {
       sealEntry();
     }
     lastChangePosition = nextPosition;
-    change.write(changes);
-    addedBytes += change.getLength();
   }
 
-  private void countItem(boolean isAwaited) {
-    if (itemCount++ == 0 || (isAwaited && !awaited)) {
+  private void countRequest() {
+    countItems(1, /* isAwaited= */ true);
+    policy.recordRequest();
+  }
+
+  private void countImports(int count, boolean isAwaited) {
+    countItems(
+        count,
+        isAwaited
+            || !BatchPolicy.mayPostponeImports(waiters.importBytes)
+            || listener.isImportAwaited());
+  }
+
+  private void countItems(int count, boolean isAwaited) {
+    if (itemCount == 0 || (isAwaited && !awaited)) {
       awaited = isAwaited;
-      runtime.scheduler().execute(this::flushEntry);
+      runtime.scheduler().execute(flushTask);
     }
+    itemCount += count;
   }
 
   private void flushEntry() {
@@ -364,31 +342,27 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   private void sealEntry() {
-    loggedBytes += changes.size();
+    loggedBytes += changes.getByteCount();
+    boolean isPacked =
+        changes.getByteCount() > 0 && partition.state().getFormatLevel() == FormatLevel.CURRENT;
+    List<ChangeRun> runs = changes.takeRuns(isPacked);
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
-    long limitMillis = runtime.expiryClock().getStoredLimitMillis();
-    long nowMillis = runtime.expiryClock().getEntryMillis();
     LogEntry entry =
         LogEntry.create(
             writer.getEpoch(),
             loggedBytes,
-            nowMillis,
-            limitMillis,
+            runtime.expiryClock().getEntryMillis(),
+            runtime.expiryClock().getStoredLimitMillis(),
             exportedSequence,
             required,
             membership,
-            changes);
-    sealed.add(
-        new Batch(nextPosition++, entry, importBytes, writeBytes, callbacks, commitCallbacks));
+            runs);
+    sealed.add(new PendingEntry(nextPosition++, entry, runs, isPacked, waiters));
     entryOverheadBytes = QUEUE_HEADER_BYTES + entry.changesOffset();
     policy.recordSeal(itemCount);
-    callbacks = new ArrayList<>();
-    commitCallbacks = new ArrayList<>();
-    changes.clear();
+    waiters = new PendingEntry.Waiters();
     itemCount = 0;
-    importBytes = 0;
-    writeBytes = 0;
   }
 
   private boolean hasAppendCapacity() {
@@ -397,14 +371,18 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   private void appendSealedEntries() {
     while (!sealed.isEmpty() && hasAppendCapacity()) {
-      Batch batch = sealed.removeFirst();
-      batch.sentNanos = runtime.getDeadlineClockNanos();
-      uncommitted.add(batch);
-      unapplied.add(batch);
-      uncommittedBytes += batch.entry.bytes().length;
+      PendingEntry pending = sealed.removeFirst();
+      pending.sentNanos = runtime.getDeadlineClockNanos();
+      uncommitted.add(pending);
+      unapplied.add(pending);
+      uncommittedBytes += pending.getLength();
       runtime.metrics().appends++;
-      runtime.metrics().appendedBytes += batch.entry.bytes().length;
-      writer.append(batch.entry.bytes());
+      runtime.metrics().appendedBytes += pending.getLength();
+      if (pending.packedEntry.length > 0) {
+        writer.appendPacked(pending.entry.bytes(), pending.packedEntry);
+      } else {
+        writer.append(pending.entry.bytes());
+      }
       listener.onAppended();
     }
   }
@@ -412,12 +390,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   @Override
   public void onCommitted(long position) {
     while (!closed && !uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
-      Batch batch = uncommitted.removeFirst();
-      uncommittedBytes -= batch.entry.bytes().length;
-      lease.extend(batch.sentNanos);
-      batch.committedNanos = runtime.getNanos();
-      batch.commitCallbacks.forEach(Runnable::run);
-      partition.applier().submitEntry(batch.entry, this::handleApplied);
+      PendingEntry pending = uncommitted.removeFirst();
+      uncommittedBytes -= pending.getLength();
+      lease.extend(pending.sentNanos);
+      pending.committedNanos = runtime.getNanos();
+      pending.waiters.commitCallbacks.forEach(Runnable::run);
+      partition.applier().submitEntry(pending.entry, appliedTask);
     }
     flushEntry();
   }
@@ -431,14 +409,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     if (closed) {
       return;
     }
-    Batch batch = unapplied.removeFirst();
-
-    pendingImportBytes -= batch.importBytes;
-    pendingWriteBytes -= batch.writeBytes;
-    long waitNanos = runtime.getNanos() - batch.committedNanos;
-    liveLimit.recordEntry(batch.importBytes, waitNanos);
-    catchUpLimit.recordEntry(batch.importBytes, waitNanos);
-    batch.callbacks.forEach(Runnable::run);
+    PendingEntry pending = unapplied.removeFirst();
+    long waitNanos = runtime.getNanos() - pending.committedNanos;
+    budget.releaseEntry(pending.waiters.writeBytes, pending.waiters.importBytes, waitNanos);
+    partition.state().getHistory().setLatestOwnRun(pending.ownMutations);
+    pending.waiters.applyCallbacks.forEach(Runnable::run);
     listener.onApplied(waitNanos);
+    partition.state().getHistory().setLatestOwnRun(ChangeRun.EMPTY);
   }
 }

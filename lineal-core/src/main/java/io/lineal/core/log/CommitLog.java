@@ -1,6 +1,7 @@
 package io.lineal.core.log;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.SequenceVector;
 
 /** C1: a leader's log. What is added commits and is applied in that order, or the epoch ends. */
@@ -29,6 +30,9 @@ public interface CommitLog {
 
   /** X1: adds another origin's mutation. */
   void addImport(Change mutation);
+
+  /** Like {@link #addImport} for each of {@code mutations}, but logs their packed encoding. */
+  void addImports(ChangeRun mutations);
 
   void addCopy(Change copy);
 

@@ -154,7 +154,7 @@ public final class StandbyFeed {
         && !runtime.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
-  /** O3: returns the {@link Appender#getAddedBytes} that this standby lets the leader reach. */
+  /** O3: returns the {@link AppendBudget#getAddedBytes} that this standby lets the leader reach. */
   long updateAllowedBytes() {
     if (!isAdvancing()) {
       throttle.deactivate();
@@ -179,7 +179,8 @@ public final class StandbyFeed {
         window.getUnacknowledgedBytes()
             - appender.countUnappliedBytes(pushedPosition)
             + state.getHistory().countBytesFrom(pushedPosition + 1);
-    throttle.update(backlogBytes, latest.copying(), appliedBytes, appender.getAddedBytes());
+    throttle.update(
+        backlogBytes, latest.copying(), appliedBytes, appender.getBudget().getAddedBytes());
   }
 
   public long getCheckpointPosition() {
@@ -239,23 +240,30 @@ public final class StandbyFeed {
   void pushEntries() {
     while (status != null && window.isOpen() && pacer.isOpen()) {
       long position = pushedPosition + 1;
-      byte[] entry = findEntry(position);
-      if (entry == null) {
+      Push push = createPush(position);
+      if (push == null) {
         return;
       }
-      runtime.send(node, new Push(epoch, position, state.getPosition(), entry));
-      window.add(position, entry.length);
-      pacer.add(entry.length);
+      runtime.send(node, push);
+      window.add(position, push.entry().length);
+      pacer.add(push.entry().length);
       pushedPosition = position;
     }
   }
 
-  private byte @Nullable [] findEntry(long position) {
-    if (position > state.getPosition()) {
-      return appender.findUnappliedEntry(position);
+  private @Nullable Push createPush(long position) {
+    long appliedPosition = state.getPosition();
+    if (position > appliedPosition) {
+      PendingEntry pending = appender.findUnappliedEntry(position);
+      return pending == null
+          ? null
+          : new Push(epoch, position, appliedPosition, pending.entry.bytes(), pending.packedEntry);
     }
     byte[] entry = state.getHistory().findEntry(position);
-    return entry != null ? entry : backlog.pollEntry(position, state.getPosition());
+    if (entry == null) {
+      entry = backlog.pollEntry(position, appliedPosition);
+    }
+    return entry == null ? null : new Push(epoch, position, appliedPosition, entry);
   }
 
   /**

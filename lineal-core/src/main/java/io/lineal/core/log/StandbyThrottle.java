@@ -40,7 +40,7 @@ final class StandbyThrottle {
     this.markedNanos = runtime.getNanos();
   }
 
-  /** Returns the {@link Appender#getAddedBytes} that the leader may reach. */
+  /** Returns the {@link AppendBudget#getAddedBytes} that the leader may reach. */
   long getAllowedBytes() {
     return active ? allowedBytes : Long.MAX_VALUE;
   }
@@ -61,7 +61,7 @@ final class StandbyThrottle {
    * Takes a status of the standby.
    *
    * @param appliedBytes what the standby has applied since its previous status
-   * @param addedBytes the current {@link Appender#getAddedBytes}
+   * @param addedBytes the current {@link AppendBudget#getAddedBytes}
    */
   void update(long backlogBytes, boolean isCopying, long appliedBytes, long addedBytes) {
     long unusedBytes = active ? allowedBytes - addedBytes : initialAllowanceBytes;

@@ -70,7 +70,7 @@ public final class Standbys {
     for (StandbyFeed feed : feeds.values()) {
       allowedBytes = Math.min(allowedBytes, feed.updateAllowedBytes());
     }
-    appender.setAllowance(allowedBytes - appender.getAddedBytes());
+    appender.getBudget().setAllowance(allowedBytes - appender.getBudget().getAddedBytes());
   }
 
   public void pushEntries() {

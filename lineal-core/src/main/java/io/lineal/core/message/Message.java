@@ -1,5 +1,6 @@
 package io.lineal.core.message;
 
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
@@ -7,6 +8,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Request;
@@ -18,8 +20,17 @@ import org.jspecify.annotations.Nullable;
 /** A message between replicas of one partition. Any may be lost, delayed or reordered. */
 public sealed interface Message {
 
-  /** Leader to standby: an entry with all its payloads, sent while it is being appended (B2). */
-  record Push(long epoch, long position, long appliedPosition, byte[] entry) implements Message {}
+  /**
+   * Leader to standby: an entry with all its payloads, sent while it is being appended (B2).
+   *
+   * @param packedEntry unless it is empty, it is sent in place of {@code entry}
+   */
+  record Push(long epoch, long position, long appliedPosition, byte[] entry, byte[] packedEntry)
+      implements Message {
+    public Push(long epoch, long position, long appliedPosition, byte[] entry) {
+      this(epoch, position, appliedPosition, entry, Bytes.EMPTY);
+    }
+  }
 
   /**
    * Leader to standby.
@@ -210,9 +221,10 @@ public sealed interface Message {
 
   /**
    * X1: consecutive mutations of {@code origin}. Empty if the source no longer has the next (S1).
+   * Only their packed encoding is sent, if they have one.
    */
   record StreamBatch(
-      int origin, long subscriberEpoch, long subscriptionId, long lastSequence, byte[] mutations)
+      int origin, long subscriberEpoch, long subscriptionId, long lastSequence, ChangeRun mutations)
       implements Message {}
 
   /**

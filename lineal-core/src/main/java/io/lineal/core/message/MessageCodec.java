@@ -1,8 +1,10 @@
 package io.lineal.core.message;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.Formats;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
@@ -31,6 +33,7 @@ import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.core.spi.Transport;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -66,6 +69,8 @@ public final class MessageCodec {
   private static final int COPY_PROGRESS = 13;
   private static final int MUTATION_REQUEST = 14;
   private static final int MUTATION_PAGE = 15;
+  private static final int PACKED_PUSH = 16;
+  private static final int PACKED_STREAM_BATCH = 17;
   private static final int PING = 20;
   private static final int PONG = 21;
   private static final int END_REQUEST = 24;
@@ -96,8 +101,10 @@ public final class MessageCodec {
     ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION);
     switch (message) {
       case Push push -> {
-        output.putByte(PUSH).putLong(push.epoch()).putLong(push.position());
-        output.putLong(push.appliedPosition()).putSized(push.entry());
+        boolean isPacked = push.packedEntry().length > 0;
+        output.putByte(isPacked ? PACKED_PUSH : PUSH).putLong(push.epoch());
+        output.putLong(push.position()).putLong(push.appliedPosition());
+        output.putSized(isPacked ? push.packedEntry() : push.entry());
       }
       case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
       case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
@@ -147,11 +154,11 @@ public final class MessageCodec {
       }
       case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
       case StreamBatch batch -> {
-        output.putByte(STREAM_BATCH).putByte(batch.origin()).putLong(batch.subscriberEpoch());
-        output
-            .putLong(batch.subscriptionId())
-            .putLong(batch.lastSequence())
-            .putSized(batch.mutations());
+        ChangeRun run = batch.mutations();
+        output.putByte(run.isPacked() ? PACKED_STREAM_BATCH : STREAM_BATCH).putByte(batch.origin());
+        output.putLong(batch.subscriberEpoch()).putLong(batch.subscriptionId());
+        output.putLong(batch.lastSequence());
+        output.putSized(run.getSentBytes());
       }
       case Forward forward -> writeForward(output.putByte(FORWARD), forward);
       case ForwardReply reply -> {
@@ -216,6 +223,7 @@ public final class MessageCodec {
     int type = input.get();
     return switch (type) {
       case PUSH -> new Push(input.getLong(), input.getLong(), input.getLong(), readSized(input));
+      case PACKED_PUSH -> readPackedPush(input);
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
@@ -259,9 +267,15 @@ public final class MessageCodec {
           new Handover(
               input.getLong(), readBoolean(input), IMPAIRMENTS[input.get()], input.getInt());
       case SITE_STATUS -> readSiteStatus(input);
-      case STREAM_BATCH ->
+      case STREAM_BATCH, PACKED_STREAM_BATCH ->
           new StreamBatch(
-              input.get(), input.getLong(), input.getLong(), input.getLong(), readSized(input));
+              input.get(),
+              input.getLong(),
+              input.getLong(),
+              input.getLong(),
+              type == STREAM_BATCH
+                  ? ChangeRun.of(readSized(input))
+                  : ChangeRun.unpack(readSized(input), Transport.MAX_MESSAGE_BYTES));
       case FORWARD -> readForward(input);
       case FORWARD_REPLY ->
           new ForwardReply(
@@ -307,6 +321,14 @@ public final class MessageCodec {
               readSized(input));
       default -> throw new IllegalStateException("peer message has unknown type " + type);
     };
+  }
+
+  private static Push readPackedPush(ByteBuffer input) {
+    long epoch = input.getLong();
+    long position = input.getLong();
+    long appliedPosition = input.getLong();
+    byte[] packedEntry = readSized(input);
+    return new Push(epoch, position, appliedPosition, LogEntry.unpack(packedEntry), packedEntry);
   }
 
   private static void writeDigest(ByteSink output, Message.DigestReply reply) {

@@ -4,6 +4,7 @@ import static io.lineal.protocol.Limits.checkRange;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
@@ -88,7 +89,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       }
       case Message.StreamBatch batch -> {
         checkRemoteSite(batch.origin());
-        checkChanges(new ChangeReader(batch.mutations(), 0));
+        checkMutations(batch.mutations());
       }
       case Message.Forward forward -> {
         checkRemoteSite(forward.site());
@@ -161,6 +162,15 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
     }
     checkChanges(new ChangeReader(reply.copy(), 0));
+  }
+
+  private void checkMutations(ChangeRun run) {
+    checkChanges(run.readChanges());
+    for (ChangeReader changes = run.readChanges(); changes.hasNext(); ) {
+      if (!changes.next().isMutation()) {
+        throw new IllegalArgumentException("a stream has a change that is no mutation");
+      }
+    }
   }
 
   private void checkEntry(LogEntry entry) {

@@ -2,6 +2,8 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.protocol.Limits;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ public final class History {
   private final ByteRing bytes;
   private final SpanIndex entries = new SpanIndex();
   private final List<SpanIndex> runsByOrigin;
+  private ChangeRun latestOwnRun = ChangeRun.EMPTY;
 
   History(long maxBytes) {
     this.bytes = new ByteRing(maxBytes);
@@ -36,6 +39,19 @@ public final class History {
     entries.add(position, bytes.getEndOffset(), bytes.getEndOffset() + entry.length);
     bytes.append(entry);
     removeBefore(bytes.getStartOffset());
+  }
+
+  /** Offers this site's mutations of the last entry to the streams, which then need no copy. */
+  public void setLatestOwnRun(ChangeRun mutations) {
+    latestOwnRun = mutations;
+  }
+
+  /** Returns the run of {@link #setLatestOwnRun} if it starts at {@code firstSequence}. */
+  public @Nullable ChangeRun findLatestOwnRun(long firstSequence) {
+    ChangeReader mutations = latestOwnRun.readChanges();
+    return mutations.hasNext() && mutations.peek().getSequence() == firstSequence
+        ? latestOwnRun
+        : null;
   }
 
   void clear() {

@@ -2,7 +2,9 @@ package io.lineal.core.replication;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.StreamBatch;
@@ -22,7 +24,7 @@ final class InboundStream {
   private final CommitLog commitLog;
   private final MembershipView membership;
   private final RemoteSite origin;
-  private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final LiveTrafficQuota liveQuota;
   private RemoteSite source;
   private long subscriptionId = 1;
@@ -32,6 +34,9 @@ final class InboundStream {
   private boolean unavailable;
   private long lastAvailableSequence;
   private boolean behind;
+
+  /** A received run, and the part of it that has not been appended. */
+  private record Batch(ChangeRun run, ChangeReader remainder) {}
 
   InboundStream(
       ReplicaRuntime runtime, CommitLog commitLog, MembershipView membership, RemoteSite origin) {
@@ -92,7 +97,7 @@ final class InboundStream {
 
   /** Returns the next mutation if it is waiting for its {@code after} (X3), else null. */
   @Nullable Change findBlockedMutation() {
-    Change next = batches.isEmpty() ? null : batches.getFirst().peek();
+    Change next = batches.isEmpty() ? null : batches.getFirst().remainder().peek();
     return next == null
             || commitLog.getAppended().covers(next.getAfterOrigin(), next.getAfterSequence())
         ? null
@@ -150,14 +155,14 @@ final class InboundStream {
     if (batch.subscriptionId() != subscriptionId) {
       return;
     }
-    ChangeReader mutations = new ChangeReader(batch.mutations(), 0);
+    ChangeReader mutations = batch.mutations().readChanges();
     if (!mutations.hasNext()) {
       unavailable = true;
       lastAvailableSequence = batch.lastSequence();
     } else if (mutations.peek().getSequence() > receivedSequence + 1) {
       restart(source);
     } else if (batch.lastSequence() > receivedSequence) {
-      batches.add(mutations);
+      batches.add(new Batch(batch.mutations(), mutations));
       receivedSequence = batch.lastSequence();
       // Adapt the timeout to the gaps between batches. On a slow link, large records arrive seconds
       // apart, and a restart would discard the one in flight (O4).
@@ -185,7 +190,16 @@ final class InboundStream {
     }
     int importedBytes = 0;
     while (importedBytes < maxBytes && !batches.isEmpty() && getAppendedSequence() < lastSequence) {
-      ChangeReader mutations = batches.getFirst();
+      ChangeReader mutations = batches.getFirst().remainder();
+      ChangeRun run = batches.getFirst().run();
+      if (mutations.peek().offset() == 0
+          && run.changes().length <= maxBytes
+          && isReadyForAll(run, lastSequence)) {
+        commitLog.addImports(run);
+        importedBytes += run.changes().length;
+        batches.removeFirst();
+        continue;
+      }
       Change mutation = mutations.peek();
       if (commitLog.getAppended().isReadyFor(mutation)) {
         commitLog.addImport(mutation);
@@ -199,5 +213,18 @@ final class InboundStream {
       }
     }
     return importedBytes > 0;
+  }
+
+  /** X2: returns true if the mutations of {@code run} can all be appended, in their order. */
+  private boolean isReadyForAll(ChangeRun run, long lastSequence) {
+    SequenceVector appended = commitLog.getAppended().copy();
+    for (ChangeReader mutations = run.readChanges(); mutations.hasNext(); ) {
+      Change mutation = mutations.next();
+      if (!appended.isReadyFor(mutation) || mutation.getSequence() > lastSequence) {
+        return false;
+      }
+      appended.set(mutation.getOrigin(), mutation.getSequence());
+    }
+    return true;
   }
 }

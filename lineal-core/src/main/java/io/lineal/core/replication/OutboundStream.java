@@ -3,6 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.Progress;
 import io.lineal.core.log.LogReplay;
 import io.lineal.core.log.SendPacer;
@@ -14,6 +15,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,11 +119,17 @@ final class OutboundStream {
         pacer.add(sendFromRemainder());
         continue;
       }
+      ChangeRun latest =
+          origin == runtime.getSite() ? state.getHistory().findLatestOwnRun(nextSequence) : null;
+      if (latest != null) {
+        pacer.add(sendRun(nextSequence + latest.countChanges(), latest));
+        continue;
+      }
       ByteSink mutations = new ByteSink(0);
       long endSequence =
           state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
       if (endSequence > nextSequence) {
-        pacer.add(sendRun(endSequence, mutations));
+        pacer.add(sendRun(endSequence, ChangeRun.of(mutations.finish())));
       } else if (origin == runtime.getSite()) {
         startLogRead();
       } else {
@@ -149,12 +157,11 @@ final class OutboundStream {
   }
 
   /** Sends the run or its first part, and returns the size of that. */
-  private int sendRun(long endSequence, ByteSink mutations) {
-    if (mutations.size() <= subscriber.getStreamFlow().getMessageBytes()) {
-      sendBatch(endSequence, mutations);
-      return mutations.size();
+  private int sendRun(long endSequence, ChangeRun mutations) {
+    if (mutations.getSentBytes().length <= subscriber.getStreamFlow().getMessageBytes()) {
+      return sendBatch(endSequence, mutations);
     }
-    remainder = new ChangeReader(mutations.finish(), 0);
+    remainder = mutations.readChanges();
     return sendFromRemainder();
   }
 
@@ -169,24 +176,27 @@ final class OutboundStream {
         endSequence++;
       }
     }
-    sendBatch(endSequence, mutations);
-    return mutations.size();
+    return sendBatch(endSequence, ChangeRun.of(mutations.finish()));
   }
 
-  private void sendBatch(long endSequence, ByteSink mutations) {
+  /** Returns the unpacked size, which the subscriber holds in memory and has to apply. */
+  private int sendBatch(long endSequence, ChangeRun mutations) {
+    ChangeRun sent = state.getFormatLevel() == FormatLevel.CURRENT ? mutations.pack() : mutations;
     subscriber.send(
-        new StreamBatch(
-            origin, subscriberEpoch, subscriptionId, endSequence - 1, mutations.finish()));
-    window.add(endSequence - 1, mutations.size());
-    subscriber.getStreamFlow().recordMessage(mutations.size(), inFlight.getUnacknowledgedBytes());
-    inFlight.add(endSequence - 1, mutations.size());
+        new StreamBatch(origin, subscriberEpoch, subscriptionId, endSequence - 1, sent));
+    int sentBytes = sent.getSentBytes().length;
+    window.add(endSequence - 1, mutations.changes().length);
+    subscriber.getStreamFlow().recordMessage(sentBytes, inFlight.getUnacknowledgedBytes());
+    inFlight.add(endSequence - 1, sentBytes);
     nextSequence = endSequence;
+    return mutations.changes().length;
   }
 
   /** Sends an empty batch, which tells the subscriber to take a copy (S1). */
   private void reportUnavailable() {
     subscriber.send(
-        new StreamBatch(origin, subscriberEpoch, subscriptionId, nextSequence - 1, Bytes.EMPTY));
+        new StreamBatch(
+            origin, subscriberEpoch, subscriptionId, nextSequence - 1, ChangeRun.EMPTY));
     closed = true;
   }
 
@@ -214,7 +224,7 @@ final class OutboundStream {
     if (run == null) {
       reportUnavailable();
     } else if (run.endSequence() > nextSequence) {
-      sendRun(run.endSequence(), run.mutations());
+      sendRun(run.endSequence(), ChangeRun.of(run.mutations().finish()));
     }
     sendMutations();
   }

@@ -1,6 +1,5 @@
 package io.lineal.core.role;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
@@ -73,7 +72,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
                 last.exportedSequence(),
                 last.required(),
                 membership,
-                new ByteSink(0))
+                List.of())
             .bytes());
   }
 

@@ -75,6 +75,14 @@ public interface PartitionLog {
     void append(byte[] entry);
 
     /**
+     * Like {@link #append}, but may store {@code packedEntry}, which is the result of {@code
+     * LogEntry.pack}. Reads return {@code entry} either way.
+     */
+    default void appendPacked(byte[] entry, byte[] packedEntry) {
+      append(entry);
+    }
+
+    /**
      * Runs {@code onConfirmed} once it is proved that no later writer had finished opening at this
      * call, or else fails the writer. It adds no entry, and needs one that this writer has
      * committed.

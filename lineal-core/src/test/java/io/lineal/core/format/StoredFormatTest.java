@@ -66,7 +66,15 @@ class StoredFormatTest {
         .write(changes);
 
     assertThat(
-            LogEntry.create(3, 100, 1000, 7, 6, createVector(), createMembership(), changes)
+            LogEntry.create(
+                    3,
+                    100,
+                    1000,
+                    7,
+                    6,
+                    createVector(),
+                    createMembership(),
+                    List.of(ChangeRun.of(changes.finish())))
                 .bytes())
         .asHexString()
         .isEqualToIgnoringCase(

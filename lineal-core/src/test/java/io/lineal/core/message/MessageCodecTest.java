@@ -2,6 +2,7 @@ package io.lineal.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.KeyPrefix;
@@ -181,7 +182,8 @@ class MessageCodecTest {
                 drawVector(),
                 drawVector()),
             new Message.RoundTripProbe(drawLong(), drawLong(), drawLong(), drawLong())),
-        new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
+        new Message.StreamBatch(
+            drawSite(), drawLong(), drawLong(), drawLong(), ChangeRun.of(drawBytes())),
         new Message.Forward(
             drawSite(),
             drawLong(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.Derivation;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Counters;
@@ -34,6 +35,17 @@ class MessageValidatorTest {
       byte[] truncated = Arrays.copyOf(MUTATION, length);
       assertThatIllegalArgumentException().isThrownBy(() -> decodeBatch(truncated));
     }
+  }
+
+  @Test
+  void checksTheMutationsOfAPackedBatch() {
+    byte[] malformed = MUTATION.clone();
+    malformed[new Change(malformed, 0).getRecordOffset() + RecordFormat.HEADER_BYTES]++;
+
+    assertThat(decodeRun(ChangeRun.of(MUTATION).pack()).mutations().changes()).isEqualTo(MUTATION);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeRun(ChangeRun.of(malformed).pack()))
+        .withMessageContaining("malformed fields");
   }
 
   @Test
@@ -91,7 +103,12 @@ class MessageValidatorTest {
   }
 
   private static Message decodeBatch(byte[] mutations) {
-    return VALIDATOR.decodeMessage(
-        MessageCodec.encode(new Message.StreamBatch(0, 1, 1, 1, mutations)));
+    return decodeRun(ChangeRun.of(mutations));
+  }
+
+  private static Message.StreamBatch decodeRun(ChangeRun mutations) {
+    return (Message.StreamBatch)
+        VALIDATOR.decodeMessage(
+            MessageCodec.encode(new Message.StreamBatch(0, 1, 1, 1, mutations)));
   }
 }

@@ -1,0 +1,76 @@
+package io.lineal.core.log;
+
+import io.lineal.core.partition.ReplicaRuntime;
+
+/** Limits the writes, imports and copies that a leader has added to its log and not applied. */
+final class AppendBudget {
+  // X6: imports have this share of the pipeline, so neither they nor client writes starve.
+  private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
+
+  // X7: catch-up work leaves a part of that share to live imports.
+  private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
+
+  private final long maxCopyBytes;
+  private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
+  private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
+  private long addedBytes;
+  private long writeAllowanceBytes = Long.MAX_VALUE;
+  private long importAllowanceBytes = Long.MAX_VALUE;
+  private long pendingImportBytes;
+  private long pendingWriteBytes;
+
+  AppendBudget(ReplicaRuntime runtime) {
+    this.maxCopyBytes = runtime.settings().memoryLimits().getCopyBytes();
+  }
+
+  boolean hasWriteCapacity() {
+    return writeAllowanceBytes > 0;
+  }
+
+  boolean hasImportCapacity() {
+    // Where this site's writes are what delays the applier, imports keep an equal share.
+    long limitBytes = Math.clamp(pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
+    return pendingImportBytes < limitBytes && importAllowanceBytes > 0;
+  }
+
+  int getCatchUpCapacityBytes() {
+    return importAllowanceBytes > 0
+        ? (int) Math.max(catchUpLimit.getBytes() - pendingImportBytes, 0)
+        : 0;
+  }
+
+  boolean hasRecordCopyCapacity() {
+    return hasWriteCapacity() && pendingImportBytes < MAX_PENDING_IMPORT_BYTES + maxCopyBytes;
+  }
+
+  /** Returns the size of all changes that have been added. */
+  long getAddedBytes() {
+    return addedBytes;
+  }
+
+  /** O3: limits further changes. Writes and imports get half each, so that neither starves. */
+  void setAllowance(long byteCount) {
+    writeAllowanceBytes = byteCount / 2;
+    importAllowanceBytes = byteCount / 2;
+  }
+
+  void addWriteBytes(int byteCount) {
+    addedBytes += byteCount;
+    pendingWriteBytes += byteCount;
+    writeAllowanceBytes -= byteCount;
+  }
+
+  void addImportBytes(int byteCount) {
+    addedBytes += byteCount;
+    pendingImportBytes += byteCount;
+    importAllowanceBytes -= byteCount;
+  }
+
+  /** Releases the bytes of an entry that was applied {@code waitNanos} after its commit. */
+  void releaseEntry(int writeBytes, int importBytes, long waitNanos) {
+    pendingWriteBytes -= writeBytes;
+    pendingImportBytes -= importBytes;
+    liveLimit.recordEntry(importBytes, waitNanos);
+    catchUpLimit.recordEntry(importBytes, waitNanos);
+  }
+}
