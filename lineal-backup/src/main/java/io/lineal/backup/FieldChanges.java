@@ -6,6 +6,7 @@ import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.FieldsWriter;
 import io.lineal.protocol.RecordFormat;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,19 +15,27 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The combined effect of consecutive updates to one record. */
 final class FieldChanges {
   private final Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
   private final Set<byte[]> removedNames = new TreeSet<>(Arrays::compareUnsigned);
   private int masterSite;
+  private @Nullable Instant expiryTime;
 
   /** Returns the record's master in the old cluster. */
   int getMasterSite() {
     return masterSite;
   }
 
+  /** Updates keep it. Without it, one to a record that has since expired would revive a part. */
+  @Nullable Instant getExpiryTime() {
+    return expiryTime;
+  }
+
   void addUpdate(ChangeEvent update) {
+    expiryTime = update.getRecord().getExpiryTime();
     masterSite = RecordFormat.getMasterSite(update.entry().record(), 0);
     FieldCursor field = new FieldCursor(update.entry().record(), RecordFormat.HEADER_BYTES);
     while (field.next()) {

@@ -39,8 +39,8 @@ public record IncrementManifest(
     long byteCount,
     int skippedPartitionCount,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> missingSites) {
-  /** Covers every file of an increment. */
-  public static final int FORMAT_VERSION = 3;
+  /** Covers every file of an increment. Version 4 added updates with an expiry time. */
+  public static final int FORMAT_VERSION = 4;
 
   private static final int MIN_FORMAT_VERSION = 2;
 

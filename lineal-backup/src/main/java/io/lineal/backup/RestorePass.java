@@ -87,16 +87,17 @@ final class RestorePass {
     recordCount++;
     List<byte[]> updates = changes.encodeUpdates();
     for (byte[] update : updates.subList(0, updates.size() - 1)) {
-      submitUpdate(key, update, changes.getMasterSite());
+      submitUpdate(key, update, changes);
     }
     if (updates.size() > 1) {
       window.awaitAll(); // The record has room for the last update only after the removals.
     }
-    submitUpdate(key, updates.getLast(), changes.getMasterSite());
+    submitUpdate(key, updates.getLast(), changes);
   }
 
-  private void submitUpdate(Key key, byte[] update, int oldMasterSite) throws IOException {
-    submitWrite(key, Write.update(update).ifRestoringChanges(), update.length, oldMasterSite);
+  private void submitUpdate(Key key, byte[] update, FieldChanges changes) throws IOException {
+    Write write = Write.update(update).withExpiryTime(changes.getExpiryTime());
+    submitWrite(key, write.ifRestoringChanges(), update.length, changes.getMasterSite());
   }
 
   /** Every write names its master, or repeated ones would move the record to the client's site. */

@@ -91,11 +91,8 @@ public record ChangeEvent(ChangePage.Entry entry) {
               getVersion(),
               previous));
     }
-    byte[] record =
-        new FieldMerger(previous.getEncoding(), entry.record(), RecordFormat.HEADER_BYTES)
-            .createRecord();
-    System.arraycopy(entry.record(), 0, record, 0, RecordFormat.HEADER_BYTES);
-    return new VersionedRecord(entry.key(), record);
+    return new VersionedRecord(
+        entry.key(), FieldMerger.applyDelta(previous.getEncoding(), entry.record(), 0));
   }
 
   /** Omits the fields, so that their values cannot reach a log. */

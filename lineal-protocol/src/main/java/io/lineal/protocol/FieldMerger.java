@@ -44,10 +44,23 @@ public final class FieldMerger {
   }
 
   /**
-   * Returns the record that a delta, which is a header and field changes, makes of {@code base}.
+   * Returns the record that a delta makes of {@code base}. A delta is the result's header, the
+   * field changes, and the record's expiry time if it has one. It never changes that time, so one
+   * in {@code base} prevails (C10).
    */
   public static byte[] applyDelta(byte[] base, byte[] delta, int offset) {
-    return new FieldMerger(base, delta, offset + HEADER_BYTES).writeDeltaResult(Bytes.EMPTY);
+    FieldMerger merger = new FieldMerger(base, delta, offset + HEADER_BYTES);
+    if (!RecordFormat.hasExpiry(delta, offset)) {
+      return merger.writeDeltaResult(Bytes.EMPTY);
+    }
+    int fieldsEnd = HEADER_BYTES + merger.getFieldsLength();
+    byte[] record = merger.writeDeltaResult(new byte[fieldsEnd + RecordFormat.EXPIRY_BYTES]);
+    long expiryMillis =
+        RecordFormat.hasExpiry(base, 0)
+            ? RecordFormat.getExpiryMillis(base, 0)
+            : RecordFormat.getExpiryMillis(delta, offset);
+    Bytes.putLong(record, fieldsEnd, expiryMillis);
+    return record;
   }
 
   /** Returns one delta with the effect of {@code earlier} followed by {@code later}. */

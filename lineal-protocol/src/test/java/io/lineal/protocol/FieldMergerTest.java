@@ -52,6 +52,19 @@ class FieldMergerTest {
     assertThat(merger.getAffectedCount()).isEqualTo(expectedAffectedCount);
   }
 
+  @Property(seed = "1", tries = 100)
+  void deltaKeepsTheExpiryTimeOfItsBase(
+      @ForAll("fields") Map<String, String> fields, @ForAll("fields") Map<String, String> changes) {
+    byte[] base = createRecord(encodeFields(fields), 1);
+    byte[] delta = createRecord(encodeFields(changes), 2);
+    byte[] expected = RecordFormat.withExpiry(FieldMerger.applyDelta(base, delta, 0), 1000);
+
+    assertThat(
+            FieldMerger.applyDelta(
+                RecordFormat.withExpiry(base, 1000), RecordFormat.withExpiry(delta, 2000), 0))
+        .isEqualTo(expected);
+  }
+
   @Property(seed = "1")
   void combinedDeltaHasTheEffectOfBoth(
       @ForAll("fields") Map<String, String> fields,

@@ -269,11 +269,7 @@ final class FeedConsumer {
   }
 
   private byte[] applyDelta(ChangePage.Entry delta) {
-    byte[] record =
-        new FieldMerger(getRecord(delta.key()), delta.record(), RecordFormat.HEADER_BYTES)
-            .createRecord();
-    System.arraycopy(delta.record(), 0, record, 0, RecordFormat.HEADER_BYTES);
-    return record;
+    return FieldMerger.applyDelta(getRecord(delta.key()), delta.record(), 0);
   }
 
   private long getVersion(Key key) {

@@ -106,12 +106,16 @@ public record Change(byte[] bytes, int offset) {
     return new Change(output.put(record).finish(), 0);
   }
 
-  /** Encodes the header of {@code record} with {@code fieldChanges} instead of its fields. */
+  /** Encodes {@code record} with {@code fieldChanges} instead of its fields. */
   public static Change createDelta(Key key, byte[] record, byte[] fieldChanges, Metadata metadata) {
-    int recordLength = RecordFormat.HEADER_BYTES + fieldChanges.length;
+    int expiryBytes = RecordFormat.hasExpiry(record, 0) ? RecordFormat.EXPIRY_BYTES : 0;
+    int recordLength = RecordFormat.HEADER_BYTES + fieldChanges.length + expiryBytes;
     ByteSink output = startEncoding(Kind.DELTA, key, metadata, List.of(), recordLength);
-    return new Change(
-        output.put(record, 0, RecordFormat.HEADER_BYTES).put(fieldChanges).finish(), 0);
+    output.put(record, 0, RecordFormat.HEADER_BYTES).put(fieldChanges);
+    if (expiryBytes > 0) {
+      output.putLong(RecordFormat.getExpiryMillis(record, 0));
+    }
+    return new Change(output.finish(), 0);
   }
 
   public static Change createCopy(Key key, byte[] record, List<RecentWrite> recentWrites) {
@@ -223,6 +227,10 @@ public record Change(byte[] bytes, int offset) {
 
   public boolean isTombstone() {
     return !RecordFormat.isPresent(bytes, getRecordOffset());
+  }
+
+  public boolean hasExpiry() {
+    return RecordFormat.hasExpiry(bytes, getRecordOffset());
   }
 
   public boolean isMultiSite() {

@@ -222,13 +222,13 @@ public record MessageValidator(int ownSite, SlotRange slots) {
   }
 
   /**
-   * Also refuses the expiry flag on a delta or a tombstone. Only a reply, which may be cut to the
-   * header, can have that flag without the expiry time.
+   * Also refuses the expiry flag on a tombstone. Only a reply, which may be cut to the header, can
+   * have that flag without the expiry time.
    */
   private void checkStoredRecord(byte[] bytes, int offset, int length, boolean isDelta) {
     checkRecord(bytes, offset, length, isDelta);
-    if (RecordFormat.hasExpiry(bytes, offset) && (isDelta || length == RecordFormat.HEADER_BYTES)) {
-      throw new IllegalArgumentException("a delta or a tombstone has an expiry time");
+    if (RecordFormat.hasExpiry(bytes, offset) && length == RecordFormat.HEADER_BYTES) {
+      throw new IllegalArgumentException("a tombstone has an expiry time");
     }
   }
 

@@ -218,7 +218,7 @@ public final class RecordRepairer {
     byte[] held = repair == null ? null : repair.heldRecord;
     if (held != null && compareMutations(held, placeholder) == 0) {
       store.put(key, held, 0, held.length);
-    } else if (store.isUnreadable(key) && store.hasDeltaCapacity(key, delta.getRecordLength())) {
+    } else if (store.isUnreadable(key) && canPutDelta(key, delta)) {
       store.putDelta(key, delta.bytes(), delta.getRecordOffset(), delta.getRecordLength());
     } else {
       store.put(key, placeholder, 0, placeholder.length);
@@ -232,9 +232,13 @@ public final class RecordRepairer {
   boolean mustDelayDelta(Key key, Change delta) {
     Repair repair = repairs.get(key);
     return store.isUnreadable(key)
-        && !store.hasDeltaCapacity(key, delta.getRecordLength())
+        && !canPutDelta(key, delta)
         && (repair == null
             || (!repair.hasLaterCopy && repair.attemptCount < MAX_DELAY_ATTEMPT_COUNT));
+  }
+
+  private boolean canPutDelta(Key key, Change delta) {
+    return !delta.hasExpiry() && store.hasDeltaCapacity(key, delta.getRecordLength());
   }
 
   private Repair startRepair(Key key) {

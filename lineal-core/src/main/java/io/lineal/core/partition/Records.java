@@ -241,6 +241,7 @@ public final class Records {
       return RecordStore.NOT_CACHED;
     }
     return handle == RecordStore.NOT_CACHED
+            && (deltaLength == 0 || !change.hasExpiry())
             && store.peekUncached(key, deltaLength, uncachedHeader)
             && !isDerivedFrom(change, uncachedHeader)
         ? UNREAD
@@ -319,7 +320,7 @@ public final class Records {
     }
   }
 
-  /** A delta has no expiry time (E1), and follows the previous version directly. */
+  /** The feed's stand-in delta has no expiry time, and follows the previous version directly. */
   private static boolean canBeDelta(byte[] previous, byte[] logged, Change change) {
     return change.getKind() == Change.Kind.IMAGE
         && change.getDerivation().keepsFields()

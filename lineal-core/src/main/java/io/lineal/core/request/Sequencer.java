@@ -18,6 +18,7 @@ import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -464,19 +465,30 @@ final class Sequencer {
 
   /**
    * A move or a multi-site write has the whole record, because a site that logs it in full must be
-   * able to apply it without the earlier mutations (B3, T5). So has a write with an expiry time,
-   * which a delta cannot carry (E1), and one that a rebuild may have to merge (F8).
+   * able to apply it without the earlier mutations (B3, T5). So has one that a rebuild may have to
+   * merge (F8).
    */
   private boolean isDelta(WriteRequest write, byte[] previous, WriteEffect effect, int nextMaster) {
     return write.operation().isPartial()
         && RecordFormat.isPresent(previous, 0)
         && effect.isPresent()
+        && effect.changes().length > 0
         && nextMaster == runtime.getSite()
         && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
-        && !RecordFormat.hasExpiry(previous, 0)
-        && !RecordFormat.hasExpiry(effect.record(), 0)
+        && allowsDeltaForExpiry(previous, effect.record())
         && write.siteCount() <= 1
         && replication.isOwnBaseCheckpointed();
+  }
+
+  /**
+   * E1: a write that changes the expiry time has the whole record, because a feed's consumer or a
+   * restore may have dropped the record at the earlier time.
+   */
+  private boolean allowsDeltaForExpiry(byte[] previous, byte[] record) {
+    long expiryMillis = RecordFormat.getExpiryMillis(previous, 0);
+    return expiryMillis == RecordFormat.getExpiryMillis(record, 0)
+        && (expiryMillis == RecordFormat.NO_EXPIRY
+            || replica.state().getFormatLevel() == FormatLevel.CURRENT);
   }
 
   /** C9: returns true if the mutation depends on a value or the expiry time of {@code previous}. */
