@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.message.Message;
@@ -38,7 +39,7 @@ final class FormatLevelChecker {
     require(checkpoint == null || checkpoint[0] == VERSION, "a checkpoint");
     switch (message) {
       case Message.Push push -> checkEntry(push.entry());
-      case Message.StreamBatch batch -> checkChanges(batch.mutations(), 0);
+      case Message.StreamBatch batch -> checkChanges(batch.mutations().changes(), 0);
       case Message.CopyPage page -> checkChanges(page.copies(), 0);
       case Message.ForwardReply reply -> checkChanges(reply.copy(), 0);
       case Message.MutationPage page when page.mutations() != null ->
@@ -71,6 +72,8 @@ final class FormatLevelChecker {
       require(
           kind > MAX_RECORD_KIND || (bytes[offset + FLAGS_OFFSET] & ~KNOWN_FLAGS) == 0,
           "a flag of a change");
+      Change change = new Change(bytes, offset);
+      require(change.getKind() != Change.Kind.DELTA || !change.hasExpiry(), "a delta that expires");
       offset += length;
     }
   }

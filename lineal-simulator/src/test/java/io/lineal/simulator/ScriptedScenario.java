@@ -17,6 +17,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -201,8 +202,11 @@ abstract class ScriptedScenario {
     assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
   }
 
+  /** The value is incompressible, so that it takes its full size on a link. */
   static byte[] encodeLargeField(int byteCount) {
-    return new FieldsBuilder().set("large".getBytes(UTF_8), new byte[byteCount]).build();
+    byte[] value = new byte[byteCount];
+    new Random(byteCount).nextBytes(value);
+    return new FieldsBuilder().set("large".getBytes(UTF_8), value).build();
   }
 
   static byte[] encodeField(String name) {
