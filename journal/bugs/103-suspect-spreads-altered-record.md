@@ -57,7 +57,7 @@ A majority at one site decided a dispute, which is [bug 310](310-one-site-decide
 | With one or two sites, an audit only logs an error | The replicas of one site may share a copy; the version without that rule is described above | `standbyOfOneOfTwoSitesKeepsNoAlteredCopy` |
 | An audit skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6) | Not attempted | None |
 | A rebuild or a takeover spreads the record if no majority at two other sites decides: with one other site, with two of one replica, or without witnesses | Nothing tells the right content, and the master must have one | `rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect` |
-| The feed has the suspect's whole record if the record expires, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event has no expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfAnExpiringRecordHasNoAlteredField`, for the first case |
+| The feed has the suspect's whole record if the write changes the expiry time or moves an expiring record, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event never changes the expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfANewExpiryTimeHasNoAlteredField`, for the first case |
 | A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | G16 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
 
 By a model tester's reading, votes count towards a rebuild's 20 s without progress, so four undecided keys in one page end the audit of their range. That has no test, and no fix was attempted.

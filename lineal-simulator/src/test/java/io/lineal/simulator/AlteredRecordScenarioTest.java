@@ -13,7 +13,6 @@ import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Counters;
-import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -24,6 +23,7 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -39,19 +39,8 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
     liveness.checkConvergence();
     environment.loop.runFor(5 * SECOND);
-    WriteRequest request =
-        new WriteRequest(
-            0,
-            KEY,
-            environment.loop.getNanos() + TIMEOUT,
-            environment.random.nextLong(),
-            Operation.REPLACE,
-            encodeField("password"),
-            WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1,
-            WriteRequest.AUTOMATIC_MASTER,
-            ExpiryChange.after(Duration.ofDays(1)));
-    awaitVersion(client.write(0, cluster.timelines.registerWrite(request)));
+    awaitVersion(
+        client.write(0, createExpiringWrite(Operation.REPLACE, "password", Duration.ofDays(1))));
     liveness.checkConvergence();
   }
 
@@ -59,7 +48,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   void wholeRecordWriteDoesNotSpreadAnAlteredField() {
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
 
     assertFieldIntact();
   }
@@ -84,7 +73,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
     cluster.selectLeader(0).markSuspect();
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
     environment.loop.runFor(10 * SECOND);
 
     assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("theme").doesNotContain("valve");
@@ -100,8 +89,8 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
     cluster.selectLeader(0).markSuspect();
 
-    awaitVersion(update(0, KEY, "theme"));
-    awaitVersion(update(0, KEY, "language"));
+    awaitVersion(updateWholeRecord("theme"));
+    awaitVersion(updateWholeRecord("language"));
     heal.run();
     List.of(1, 2).forEach(site -> cluster.getNodes(site).forEach(Node::start));
     environment.loop.runFor(20 * SECOND);
@@ -118,7 +107,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
       node.markSuspect();
     }
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
     environment.loop.runFor(SECOND);
 
     assertThat(new String(getRemoteRecord(), ISO_8859_1)).contains("theme").doesNotContain("valve");
@@ -222,7 +211,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
 
     rebuildSiteZero();
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
   }
 
   @Test
@@ -274,15 +263,23 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 103: the feed event of an expiring record has the suspect's whole record",
-      withExceptions = AssertionError.class)
   void feedEventOfAnExpiringRecordHasNoAlteredField() {
+    checkFeedEventOfSuspect(() -> update(0, KEY, "theme"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 103: the feed event of a new expiry time has the suspect's whole record",
+      withExceptions = AssertionError.class)
+  void feedEventOfANewExpiryTimeHasNoAlteredField() {
+    checkFeedEventOfSuspect(() -> updateWholeRecord("theme"));
+  }
+
+  private void checkFeedEventOfSuspect(Supplier<Client.Call> write) {
     cluster.getNodes(0).forEach(Node::markSuspect);
     cluster.getNodes(0).forEach(node -> alterRecord(node, AlteredRecordScenarioTest::alterField));
 
-    List<ChangePage.Entry> entries =
-        collectFeedEntries(() -> awaitVersion(update(0, KEY, "theme")));
+    List<ChangePage.Entry> entries = collectFeedEntries(() -> awaitVersion(write.get()));
 
     assertThat(new String(entries.getFirst().record(), ISO_8859_1)).doesNotContain("valve");
   }
@@ -373,7 +370,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
   void writeReplacesAnAlteredFieldOfTheStandby() {
     alterRecord(getStandby(), AlteredRecordScenarioTest::alterField);
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
 
     assertFieldIntact();
   }
@@ -385,7 +382,8 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
     List<Reply> replies = new ArrayList<>();
 
-    submitUpdate(0, KEY, replies::add);
+    cluster.replyChecker.submitWrite(
+        cluster.selectLeader(0), createWholeUpdate("name"), replies::add);
 
     waitUntil(() -> !replies.isEmpty());
     assertThat(replies.getFirst().status()).isEqualTo(Status.UNREACHABLE);
@@ -425,7 +423,7 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
     withdraw.run();
     alterRecord(cluster.selectLeader(0), AlteredRecordScenarioTest::alterField);
 
-    awaitVersion(update(0, KEY, "theme"));
+    awaitVersion(updateWholeRecord("theme"));
 
     assertThat(
             new String(requireNonNull(cluster.selectLeader(0).getDisk().getValue(KEY)), ISO_8859_1))
@@ -500,6 +498,15 @@ class AlteredRecordScenarioTest extends ScriptedScenario {
       awaitVersion(update(0, Key.of("user" + index), "name"));
     }
     environment.loop.runFor(SECOND);
+  }
+
+  private Client.Call updateWholeRecord(String fieldName) {
+    return client.write(0, createWholeUpdate(fieldName));
+  }
+
+  /** E1: an update that changes the expiry time logs the whole record. */
+  private Write createWholeUpdate(String fieldName) {
+    return createExpiringWrite(Operation.UPDATE, fieldName, Duration.ofDays(2));
   }
 
   private Client.Call increment(long amount) {

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
-import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +30,7 @@ class ExpiringUpdateScenarioTest extends ScriptedScenario {
   @BeforeEach
   void insertRecord() {
     liveness.checkConvergence();
-    writeField("name", ExpiryChange.after(Duration.ofHours(1)));
+    setExpiry(Duration.ofHours(1));
     liveness.checkConvergence();
   }
 
@@ -40,7 +38,7 @@ class ExpiringUpdateScenarioTest extends ScriptedScenario {
   void updateThatKeepsTheExpiryTimeIsADeltaOnceTheUpgradeIsFinalized() {
     long expiryMillis = readExpiryMillis(0);
 
-    writeField("password", ExpiryChange.DEFAULT);
+    awaitVersion(update(0, KEY, "password"));
     liveness.checkConvergence();
 
     assertThat(findLastChange().getKind())
@@ -50,25 +48,13 @@ class ExpiringUpdateScenarioTest extends ScriptedScenario {
 
   @Test
   void updateThatChangesTheExpiryTimeHasTheWholeRecord() {
-    writeField("password", ExpiryChange.after(Duration.ofHours(2)));
+    setExpiry(Duration.ofHours(2));
 
     assertThat(findLastChange().getKind()).isEqualTo(Change.Kind.IMAGE);
   }
 
-  private void writeField(String name, ExpiryChange expiry) {
-    WriteRequest request =
-        new WriteRequest(
-            0,
-            KEY,
-            environment.loop.getNanos() + TIMEOUT,
-            environment.random.nextLong(),
-            Operation.UPDATE,
-            encodeField(name),
-            WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1,
-            WriteRequest.AUTOMATIC_MASTER,
-            expiry);
-    awaitVersion(client.write(0, cluster.timelines.registerWrite(request)));
+  private void setExpiry(Duration timeToLive) {
+    awaitVersion(client.write(0, createExpiringWrite(Operation.UPDATE, "name", timeToLive)));
   }
 
   private long readExpiryMillis(int site) {

@@ -51,7 +51,7 @@ final class FormatLevelChecker {
 
   void checkEntry(byte[] bytes) {
     if (requiresPreviousLevel) {
-      require(bytes[0] == VERSION, "a log entry");
+      require(bytes[0] <= VERSION, "a log entry");
       LogEntry entry = LogEntry.parse(bytes);
       checkMembership(entry.membership());
       checkChanges(bytes, entry.changesOffset());

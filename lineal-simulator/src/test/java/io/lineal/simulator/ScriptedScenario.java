@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.Change;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -124,6 +125,23 @@ abstract class ScriptedScenario {
     return cluster.timelines.registerWrite(request);
   }
 
+  /** Returns a write of one field to {@link #KEY}, which then expires after {@code timeToLive}. */
+  Write createExpiringWrite(Operation operation, String fieldName, Duration timeToLive) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            KEY,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            operation,
+            encodeField(fieldName),
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            WriteRequest.AUTOMATIC_MASTER,
+            ExpiryChange.after(timeToLive));
+    return cluster.timelines.registerWrite(request);
+  }
+
   Client.Call readAny(int site, Key key) {
     long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
     return client.read(site, new ReadRequest(0, key, deadlineNanos, ReadLevel.ANY, 0));
@@ -202,10 +220,13 @@ abstract class ScriptedScenario {
     assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
   }
 
-  /** The value is incompressible, so that it takes its full size on a link. */
+  /** The value has no repetition for LZ4 to remove, so that it takes its full size on a link. */
   static byte[] encodeLargeField(int byteCount) {
     byte[] value = new byte[byteCount];
-    new Random(byteCount).nextBytes(value);
+    Random random = new Random(byteCount);
+    for (int index = 0; index < byteCount; index++) {
+      value[index] = (byte) random.nextInt('!', '~');
+    }
     return new FieldsBuilder().set("large".getBytes(UTF_8), value).build();
   }
 

@@ -3,7 +3,6 @@ package io.lineal.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -126,7 +125,8 @@ class ChangePackerTest {
       case 0 -> Change.createImage(key, record, metadata, recentWrites);
       case 1 -> Change.createCopy(key, record, recentWrites);
       case 2 -> Change.createCopyEnd(vector, vector, vector);
-      default -> Change.createDelta(key, record, Bytes.EMPTY, metadata);
+      default ->
+          Change.createDelta(key, RecordFormat.createHeader(drawLong(), 1), record, metadata);
     };
   }
 
