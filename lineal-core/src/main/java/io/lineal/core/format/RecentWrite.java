@@ -17,6 +17,15 @@ public record RecentWrite(
 
   private static final long VERSION_MASK = (1L << VERSION_BITS) - 1;
 
+  public static RecentWrite of(Change mutation, int remainingMillis) {
+    return new RecentWrite(
+        mutation.getWriteId(),
+        mutation.getVersion(),
+        mutation.getNextMasterSite(),
+        mutation.getResult(),
+        remainingMillis);
+  }
+
   /** {@code versionAndMaster} is a result of {@link #encodeVersionAndMaster}. */
   public static RecentWrite decode(
       long writeId, long versionAndMaster, long result, int remainingMillis) {

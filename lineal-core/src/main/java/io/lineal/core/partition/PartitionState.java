@@ -465,14 +465,7 @@ public final class PartitionState {
     int origin = change.getOrigin();
     if (change.isMutation()
         && (origin == runtime.getSite() || origin != change.getNextMasterSite())) {
-      recentWrites.add(
-          key,
-          new RecentWrite(
-              change.getWriteId(),
-              change.getVersion(),
-              change.getNextMasterSite(),
-              change.getResult(),
-              RecentWrites.RETENTION_MILLIS));
+      recentWrites.add(key, RecentWrite.of(change, RecentWrites.RETENTION_MILLIS));
     }
   }
 

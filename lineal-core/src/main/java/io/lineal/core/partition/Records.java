@@ -38,6 +38,9 @@ public final class Records {
   /** M9: an absent key under the insert record at index i, above 0, has this handle minus i. */
   private static final long ABSENT_UNDER_PREFIX = -5;
 
+  /** No more than a prefetch has loaded. */
+  private static final int TYPICAL_DIRECTORY_END = 208;
+
   private final RecordStore store;
   private final RecordRepairer repairer;
 
@@ -198,6 +201,16 @@ public final class Records {
   /** Returns an array that starts with the record or outline. The next read overwrites it. */
   public byte[] peekRecord(long handle) {
     return handle < 0 ? copyRecord(handle) : readPrefix(handle, store.getLength(handle));
+  }
+
+  /** Like {@link #peekRecord} for a present record, but the array may lack the values. */
+  public byte[] peekDirectory(long handle) {
+    if (handle < 0) {
+      return copyRecord(handle);
+    }
+    byte[] prefix = readPrefix(handle, Math.min(store.getLength(handle), TYPICAL_DIRECTORY_END));
+    int directoryEnd = HEADER_BYTES + FieldsFormat.getValuesOffset(prefix, HEADER_BYTES);
+    return directoryEnd <= TYPICAL_DIRECTORY_END ? prefix : readPrefix(handle, directoryEnd);
   }
 
   /** Returns true if the record's expiry time has passed. */

@@ -2,7 +2,9 @@ package io.lineal.core.request;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.core.partition.RecentWrites;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import java.util.ArrayDeque;
@@ -20,32 +22,49 @@ final class Overlay {
   /** The number of pending writes by the hash of their key, for {@link #mayContain}. */
   private final int[] writeCounts = new int[BUCKET_COUNT];
 
+  private long heldBytes;
+
   private static final class PendingKey {
-    private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
+    private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>(1);
     private byte[] record = Bytes.EMPTY;
-    private boolean lacksValues;
+    private boolean isDelta;
     private boolean isChecked;
     private long heldBytes;
   }
 
+  private record PendingWrite(RecentWrite result, int heldBytes) {}
+
+  /**
+   * Returns the key's pending write as a delta, if its whole record has not been needed. Most keys
+   * get no second write before the first is applied.
+   */
+  byte @Nullable [] findDelta(Key key) {
+    PendingKey pending = find(key);
+    return pending != null && pending.isDelta ? pending.record : null;
+  }
+
+  void replaceDelta(Key key, byte[] record) {
+    PendingKey pending = requireNonNull(keys.get(key));
+    pending.record = record;
+    pending.isDelta = false;
+  }
+
   /**
    * Returns the whole record after the last ordered write to {@code key}, or null if none is
-   * pending.
+   * pending. The key must have no {@linkplain #findDelta delta}.
    */
   byte @Nullable [] findRecord(Key key) {
-    PendingKey pending = keys.get(key);
+    PendingKey pending = find(key);
     return pending == null ? null : pending.record;
   }
 
-  /** Returns true if the key's last ordered write was applied to an outline of its record. */
-  boolean lacksValues(Key key) {
-    PendingKey pending = keys.get(key);
-    return pending != null && pending.lacksValues;
+  private @Nullable PendingKey find(Key key) {
+    return mayContain(key.getHash()) ? keys.get(key) : null;
   }
 
   /** C9: returns true if the key's last ordered version has no field that needs a check. */
   boolean isChecked(Key key) {
-    PendingKey pending = keys.get(key);
+    PendingKey pending = find(key);
     return pending != null && pending.isChecked;
   }
 
@@ -54,13 +73,14 @@ final class Overlay {
   }
 
   List<RecentWrite> getWrites(Key key) {
-    PendingKey pending = keys.get(key);
-    return pending == null ? List.of() : List.copyOf(pending.writes);
+    PendingKey pending = find(key);
+    return pending == null ? List.of() : pending.writes.stream().map(PendingWrite::result).toList();
   }
 
   boolean containsWrite(Key key, long writeId) {
-    PendingKey pending = keys.get(key);
-    return pending != null && pending.writes.stream().anyMatch(write -> write.writeId() == writeId);
+    PendingKey pending = find(key);
+    return pending != null
+        && pending.writes.stream().anyMatch(write -> write.result().writeId() == writeId);
   }
 
   /** Returns false if no write is pending for any key whose {@link Key#getHash} is given. */
@@ -73,33 +93,42 @@ final class Overlay {
   }
 
   int getWriteCount(Key key) {
-    PendingKey pending = keys.get(key);
+    PendingKey pending = find(key);
     return pending == null ? 0 : pending.writes.size();
   }
 
   /** O1: returns the memory that the ordered writes to {@code key} are charged for. */
   long getHeldBytes(Key key) {
-    PendingKey pending = keys.get(key);
+    PendingKey pending = find(key);
     return pending == null ? 0 : pending.heldBytes;
   }
 
-  void add(Key key, byte[] record, boolean lacksValues, RecentWrite write, long heldBytes) {
-    PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey());
-    writeCounts[getBucket(key.getHash())]++;
-    pending.record = record;
-    pending.lacksValues = lacksValues;
-    pending.writes.add(write);
-    pending.heldBytes += heldBytes;
+  long getHeldBytes() {
+    return heldBytes;
   }
 
-  void removeOldest(Key key, long heldBytes) {
+  /** Adds a write whose result is {@code record}, or the delta in that array. */
+  void add(Key key, Change mutation, byte[] record, boolean isDelta) {
+    PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey());
+    // The mutation is in its entry, and in the run that the streams share.
+    int writeBytes = record.length + 2 * mutation.getLength();
+    writeCounts[getBucket(key.getHash())]++;
+    pending.record = record;
+    pending.isDelta = isDelta;
+    pending.writes.add(
+        new PendingWrite(RecentWrite.of(mutation, RecentWrites.RETENTION_MILLIS), writeBytes));
+    pending.heldBytes += writeBytes;
+    heldBytes += writeBytes;
+  }
+
+  void removeOldest(Key key) {
+    PendingKey pending = requireNonNull(keys.remove(key));
+    int writeBytes = pending.writes.removeFirst().heldBytes();
     writeCounts[getBucket(key.getHash())]--;
-    keys.computeIfPresent(
-        key,
-        (_, pending) -> {
-          pending.writes.removeFirst();
-          pending.heldBytes -= heldBytes;
-          return pending.writes.isEmpty() ? null : pending;
-        });
+    pending.heldBytes -= writeBytes;
+    heldBytes -= writeBytes;
+    if (!pending.writes.isEmpty()) {
+      keys.put(key, pending);
+    }
   }
 }

@@ -223,7 +223,7 @@ final class RecordChecker {
           if (check != null
               && own.isSameMutation(other)
               && isDecisive(check.listConflictingNodes(other))
-              && overlay.findRecord(key) == null) {
+              && overlay.getWriteCount(key) == 0) {
             repairer.replaceAlteredRecord(key, reply.record());
             finishCheck(check, Outcome.DECIDED);
           }

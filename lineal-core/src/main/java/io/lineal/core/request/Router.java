@@ -206,7 +206,7 @@ public final class Router {
 
   /** O2: orders the writes that have waited for capacity, as far as there is any now. */
   public void resumeWrites() {
-    sequencer.resumeWrites();
+    sequencer.getAdmission().resumeWrites();
   }
 
   public void handleSiteProgress() {
@@ -341,7 +341,7 @@ public final class Router {
   private void loadRecord(Call call) {
     if (call.request instanceof WriteRequest
         && call.unresolvedAttempts == 0
-        && sequencer.isSaturated()) {
+        && sequencer.getAdmission().isSaturated()) {
       calls.fail(call, Status.OVERLOADED);
     } else {
       calls.awaitLoad(call);
@@ -461,9 +461,9 @@ public final class Router {
       return;
     }
     if (call.getProgress() instanceof LocalCommit commit) {
-      sequencer.acknowledgeIfReplicated(call, write, commit);
+      sequencer.getAcknowledger().acknowledgeIfReplicated(call, write, commit);
     } else if (call.getProgress() instanceof LocalRejection rejection) {
-      sequencer.rejectIfReplicated(call, write, rejection);
+      sequencer.getAcknowledger().rejectIfReplicated(call, write, rejection);
     } else if (!(call.getProgress() instanceof RemoteCommit acknowledgement)) {
       if (routeToMaster(call, handle)) {
         sequencer.handleWrite(call, write, handle);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * What a write does to the fields of a record.
  *
  * @param status {@code OK} if the write takes a version, else why not (C6)
- * @param record for {@code OK}, a new array with the resulting fields after an unset header
+ * @param record for {@code OK}, a new array with the resulting fields after an unset header; from
+ *     {@link #evaluateDelta}, with {@code changes} instead
  * @param changes for a partial write, the fields that it sets and removes, with their new values
  * @param result see {@link io.lineal.core.format.RecentWrite#result}
  */
@@ -29,7 +30,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
   private static final byte[] STRING_FIELD_NAME = WriteRequest.STRING_FIELD_NAME.getBytes(UTF_8);
 
   static WriteEffect evaluate(WriteRequest write, byte[] previous, ExpiryClock clock) {
-    if (write.condition() == WriteRequest.IF_TYPE_KEPT && extendsString(write, previous)) {
+    if (failsCondition(write, previous)) {
       return createRejection(Status.CONDITION_FAILED);
     }
     WriteEffect effect = evaluateFields(write, previous);
@@ -39,6 +40,28 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     return write.condition() == WriteRequest.IF_RESTORING_CHANGES && effect.repeats(write, previous)
         ? createRejection(Status.UNCHANGED)
         : effect;
+  }
+
+  /** Returns true if {@link #evaluateDelta} applies to the record that has {@code header}. */
+  static boolean canOmitValues(WriteRequest write, byte[] header) {
+    return write.operation() == Operation.UPDATE
+        && write.expiry().isDefault()
+        && write.condition() != WriteRequest.IF_RESTORING_CHANGES
+        && RecordFormat.isPresent(header, 0)
+        && !RecordFormat.hasExpiry(header, 0);
+  }
+
+  /** Like {@link #evaluate}, but reads only the header and the directory of {@code previous}. */
+  static WriteEffect evaluateDelta(WriteRequest write, byte[] previous) {
+    if (failsCondition(write, previous)) {
+      return createRejection(Status.CONDITION_FAILED);
+    }
+    FieldMerger merger = new FieldMerger(previous, write.fields(), 0);
+    Status status = checkUpdate(merger);
+    return status == Status.OK
+        ? new WriteEffect(
+            status, prependHeader(write.fields()), write.fields(), merger.getAffectedCount())
+        : createRejection(status);
   }
 
   /** W7: returns true if an interrupted pass of a restore has already written this record. */
@@ -70,9 +93,6 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
   private static WriteEffect evaluateFields(WriteRequest write, byte[] previous) {
     boolean present = RecordFormat.isPresent(previous, 0);
     long version = RecordFormat.getVersion(previous, 0);
-    if (!isConditionMet(write, previous)) {
-      return createRejection(Status.CONDITION_FAILED);
-    }
     return switch (write.operation()) {
       case UPDATE -> evaluateUpdate(write.fields(), previous);
       case UPDATE_OR_DELETE -> evaluateUpdate(write.fields(), previous).deleteIfEmpty();
@@ -118,19 +138,30 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   private static WriteEffect evaluateUpdate(byte[] changes, byte[] previous) {
     FieldMerger merger = new FieldMerger(previous, changes, 0);
+    Status status = checkUpdate(merger);
+    return status == Status.OK
+        ? new WriteEffect(status, merger.createRecord(), changes, merger.getAffectedCount())
+        : createRejection(status);
+  }
+
+  private static Status checkUpdate(FieldMerger merger) {
     if (!merger.hasEffect()) {
-      return createRejection(Status.UNCHANGED);
+      return Status.UNCHANGED;
     }
-    if (!FieldsFormat.isWithinLimits(merger.getFieldCount(), merger.getFieldsLength())) {
-      return createRejection(Status.TOO_LARGE);
-    }
-    return new WriteEffect(Status.OK, merger.createRecord(), changes, merger.getAffectedCount());
+    return FieldsFormat.isWithinLimits(merger.getFieldCount(), merger.getFieldsLength())
+        ? Status.OK
+        : Status.TOO_LARGE;
   }
 
   private WriteEffect deleteIfEmpty() {
     return isPresent() && FieldsFormat.getCount(record, HEADER_BYTES) == 0
         ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, result)
         : this;
+  }
+
+  private static boolean failsCondition(WriteRequest write, byte[] previous) {
+    return !isConditionMet(write, previous)
+        || (write.condition() == WriteRequest.IF_TYPE_KEPT && extendsString(write, previous));
   }
 
   private static boolean extendsString(WriteRequest write, byte[] record) {
@@ -177,11 +208,15 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
   }
 
   private static WriteEffect createReplacement(WriteRequest write) {
-    byte[] fields = write.fields();
-    byte[] record = new byte[HEADER_BYTES + fields.length];
+    byte[] record = prependHeader(write.fields());
     RecordFormat.setImported(record, write.isImport());
-    System.arraycopy(fields, 0, record, HEADER_BYTES, fields.length);
     return new WriteEffect(Status.OK, record, Bytes.EMPTY, 0);
+  }
+
+  private static byte[] prependHeader(byte[] fields) {
+    byte[] record = new byte[HEADER_BYTES + fields.length];
+    System.arraycopy(fields, 0, record, HEADER_BYTES, fields.length);
+    return record;
   }
 
   private static WriteEffect createRejection(Status status) {
