@@ -2,7 +2,6 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
-import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
@@ -10,7 +9,6 @@ import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
-import io.lineal.core.format.Sweep;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -19,16 +17,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The state machine of a partition. It applies each committed change to the records, skips versions
- * that are already present (X5, S2), and tracks the cursor (B4) and the write IDs (B3).
+ * The state machine of a partition. It applies each committed change to the records, as the {@link
+ * VersionRules} decide, and tracks the cursor (B4) and the write IDs (B3).
  */
 public final class PartitionState {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionState.class);
-
   private final ReplicaRuntime runtime;
   private final Records records;
   private final LostRecordFilter lostRecords;
@@ -39,6 +33,7 @@ public final class PartitionState {
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
+  private final VersionRules versionRules;
   private SequenceVector predecessors;
   private SequenceVector copied;
   private final long[] lastCommitTimeMillis;
@@ -71,6 +66,7 @@ public final class PartitionState {
     this.hotKeyLimiter = new HotKeyLimiter(runtime::getNanos);
     this.history = new History(runtime.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
+    this.versionRules = new VersionRules(runtime, records, this, cursor);
     this.predecessors = checkpoint.predecessors();
     this.lastCommitTimeMillis = new long[Limits.MAX_SITE_COUNT];
     this.copied = checkpoint.copied();
@@ -186,6 +182,11 @@ public final class PartitionState {
             || !getMembership().isLostByEarlierTakeover(header));
   }
 
+  /** Returns true for this site, and for the lost sites whose records it has inherited. */
+  boolean mastersSite(int namedSite) {
+    return masteredSites.contains(namedSite);
+  }
+
   /** K6: returns the site that masters a record whose header names {@code namedSite}. */
   public int resolveMaster(int namedSite) {
     return getMembership().lostRanges().isEmpty()
@@ -271,103 +272,44 @@ public final class PartitionState {
     if (!inSequence && change.getKind() == Change.Kind.DELTA) {
       return false; // A duplicate, or beyond a missing payload; the stream delivers it again.
     }
-    if (!inSequence && isPurgedCopy(change, handle)) {
+    if (!inSequence && versionRules.isPurgedCopy(change, handle)) {
       return false;
     }
-    long currentVersion = records.getVersion(handle);
-    boolean isAltered = followsAlteredVersion(change, key, handle, currentVersion);
-    boolean isSkipped = false;
-    boolean isContradiction = false;
+    VersionRules.Decision decision = versionRules.decideLogged(change, key, handle, inSequence);
     if (inSequence) {
-      if (!isAltered && hasVersionGap(change, currentVersion)) {
-        isContradiction = !isSuperseded(change, handle);
-        isSkipped = !isContradiction || contradictsMaster(change, handle);
-      }
-      if (isContradiction) {
-        reportContradiction(change, key, currentVersion, isSkipped);
-      }
       advanceCursor(change);
-    } else if (!copied.covers(change.getOrigin(), change.getSequence())) {
-      setCopiedSequence(change.getOrigin(), change.getSequence());
+    } else {
+      countCopy(change);
     }
-    copiedBytes += inSequence ? 0 : change.getLength();
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
       rememberWrites(change, key);
     }
-    if (isSkipped
-        || (change.getVersion() <= currentVersion && !isAltered && !isReissue(change, handle))) {
-      return false; // C4, S2, S6: the record is ahead of the log.
-    }
-    if (isContradiction && change.getKind() == Change.Kind.DELTA) {
-      records.replaceByPlaceholder(key, change);
-    } else {
-      records.apply(key, handle, change);
-    }
-    return true;
+    return applyDecision(decision, change, key, handle);
   }
 
-  /** B7, C4: puts a record ahead of the progress, unless {@code change} is a delta with no base. */
+  /** B7, C4: puts a record ahead of the progress, and returns true if it changed. */
   boolean applyAhead(Change change, Key key, long handle) {
     appliedBytes += change.getLength();
-    long gain = change.getVersion() - records.getVersion(handle);
     rememberWrites(change, key);
     writeExpiry.handleWriteAhead();
-    if (followsAlteredVersion(change, key, handle, records.getVersion(handle))) {
-      records.apply(key, handle, change);
-      return true;
-    }
-    if ((gain < 1 && !isReissue(change, handle))
-        || isPurgedCopy(change, handle)
-        || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
-      return false;
-    }
-    records.apply(key, handle, change);
-    return true;
+    return applyDecision(versionRules.decideAhead(change, key, handle), change, key, handle);
   }
 
-  /**
-   * X3: returns true if the record is the one on which the master ordered {@code change}, although
-   * the two versions do not fit. Bad memory has then altered one of them. The change applies,
-   * because a refusal would stop a healthy replica, or drop an acknowledged write.
-   */
-  private boolean followsAlteredVersion(Change change, Key key, long handle, long currentVersion) {
-    if (change.getVersion() == currentVersion + 1
-        || !change.isMutation()
-        || Records.isAbsent(handle)
-        || change.getAfterSequence() == 0
-        || LostRange.mayBeReissue(change.getAfterSequence())
-        || (change.getVersion() > currentVersion && !hasVersionGap(change, currentVersion))) {
-      return false;
+  private boolean applyDecision(
+      VersionRules.Decision decision, Change change, Key key, long handle) {
+    switch (decision) {
+      case APPLY -> records.apply(key, handle, change);
+      case MARK_DAMAGED -> records.replaceByPlaceholder(key, change);
+      case SKIP -> {}
     }
-    byte[] header = records.peekHeader(handle);
-    if (Sweep.isMarker(header)
-        || RecordFormat.getOrigin(header, 0) != change.getAfterOrigin()
-        || RecordFormat.getSequence(header, 0) != change.getAfterSequence()) {
-      return false;
-    }
-    LOGGER.error(
-        "Partition {}: site {} wrote version {} after a record in slot {} that has version {} here."
-            + " One of the two replicas has altered it; run 'lineal verify'",
-        runtime.settings().partition(),
-        change.getOrigin(),
-        change.getVersion(),
-        key.getSlot(),
-        currentVersion);
-    return true;
+    return decision != VersionRules.Decision.SKIP;
   }
 
-  /** G5: returns true for a delayed copy of a record whose tombstone this replica has removed. */
-  private boolean isPurgedCopy(Change change, long handle) {
-    return Records.isAbsent(handle)
-        && !getPurge().needsSweep(cursor)
-        && getPurge().completed().horizon().covers(change.getOrigin(), change.getSequence());
-  }
-
-  /** F8: returns true if {@code change} is the stored version with a later sequence. */
-  private boolean isReissue(Change change, long handle) {
-    byte[] header = records.peekHeader(handle);
-    return change.getVersion() == RecordFormat.getVersion(header, 0)
-        && change.getSequence() > RecordFormat.getSequence(header, 0);
+  private void countCopy(Change copy) {
+    copiedBytes += copy.getLength();
+    if (!copied.covers(copy.getOrigin(), copy.getSequence())) {
+      setCopiedSequence(copy.getOrigin(), copy.getSequence());
+    }
   }
 
   private void checkOwnSequence(Change mutation) {
@@ -381,62 +323,6 @@ public final class PartitionState {
               mutation.getSequence(),
               expected));
     }
-  }
-
-  private boolean hasVersionGap(Change mutation, long currentVersion) {
-    return mutation.getVersion() > currentVersion + 1 && !maySkipVersions(mutation, currentVersion);
-  }
-
-  /**
-   * Returns true if the record below a version gap has a later mutation of the same site. A replay
-   * finds that after {@link #followsAlteredVersion} has lowered the record's version.
-   */
-  private boolean isSuperseded(Change mutation, long handle) {
-    byte[] header = records.peekHeader(handle);
-    long sequence = RecordFormat.getSequence(header, 0);
-    return !Records.isAbsent(handle)
-        && !Sweep.isMarker(header)
-        && RecordFormat.getOrigin(header, 0) == mutation.getOrigin()
-        && !LostRange.mayBeReissue(sequence)
-        && sequence > mutation.getSequence();
-  }
-
-  /**
-   * X5: returns true if {@code mutation} is another site's, although this site masters the record.
-   * No other site may have its last writes, so it must be kept.
-   */
-  private boolean contradictsMaster(Change mutation, long handle) {
-    byte[] header = records.peekHeader(handle);
-    return mutation.getOrigin() != runtime.getSite()
-        && !Records.isAbsent(handle)
-        && !RecordFormat.isDamaged(header, 0)
-        && masteredSites.contains(RecordFormat.getMasterSite(header, 0));
-  }
-
-  private void reportContradiction(Change mutation, Key key, long currentVersion, boolean isKept) {
-    runtime.metrics().versionGaps++;
-    LOGGER.error(
-        "Partition {}: mutation {} of site {} has version {}, but its record in slot {} has version"
-            + " {}. This replica {}; run 'lineal verify'",
-        runtime.settings().partition(),
-        mutation.getSequence(),
-        mutation.getOrigin(),
-        mutation.getVersion(),
-        key.getSlot(),
-        currentVersion,
-        isKept ? "keeps the record, which its site masters" : "takes the mutation's version");
-  }
-
-  /**
-   * G1, K7: an insert has any version, and an inherited record skips whole steps. A successor's
-   * incomplete replica may also lack the version that it has inherited.
-   */
-  private boolean maySkipVersions(Change mutation, long currentVersion) {
-    return mutation.getKind() == Change.Kind.IMAGE
-        && (mutation.getAfterSequence() == 0
-            || (mutation.getVersion() - currentVersion) % Membership.VERSION_STEP == 1
-            || (!getMembership().lostRanges().isEmpty()
-                && !cursor.covers(mutation.getAfterOrigin(), mutation.getAfterSequence())));
   }
 
   private void advanceCursor(Change mutation) {
