@@ -29,6 +29,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ class MessageCodecTest {
   private static final RestorePhase[] SAMPLED_RESTORE_PHASES = {
     RestorePhase.NONE, RestorePhase.STARTED, RestorePhase.FINISHED
   };
+
+  private static final Status[] VERSION_5_STATUSES =
+      Arrays.copyOf(Status.values(), Status.OVERFLOW.ordinal() + 1);
 
   private final Random random = new Random();
 
@@ -198,7 +202,7 @@ class MessageCodecTest {
         new Message.ForwardReply(
             drawLong(),
             drawLong(),
-            drawElement(Status.values()),
+            drawElement(VERSION_5_STATUSES),
             random.nextInt(),
             drawBytes(),
             drawBytes()),
