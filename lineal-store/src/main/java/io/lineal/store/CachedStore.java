@@ -96,7 +96,6 @@ final class CachedStore implements PartitionStore {
     this.slots = slots;
     this.cache = new RecordCache(pool);
     RecordBuffer buffer = new RecordBuffer(cache);
-    this.updater = new RecordUpdater(cache, buffer);
     this.log = log;
     this.tasks = tasks;
     this.memoryBytes = memoryBytes;
@@ -110,6 +109,7 @@ final class CachedStore implements PartitionStore {
     writeBack = new WriteBack(cache, buffer, log, cleaner, () -> areDeltasAbove(1));
     flusher = new Flusher(cache, log, writeBack, tasks);
     evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
+    updater = new RecordUpdater(cache, buffer, evictor);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
   }
 
@@ -186,9 +186,7 @@ final class CachedStore implements PartitionStore {
   @Override
   public void applyDelta(Key key, long handle, byte[] source, int sourceOffset, int length) {
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
-    if (updater.tryApplyDelta(key, handle, source, sourceOffset)) {
-      evictor.scheduleIfNeeded();
-    } else {
+    if (!updater.tryApplyDelta(key, handle, source, sourceOffset)) {
       byte[] record = FieldMerger.applyDelta(cache.copyRecord(handle), source, sourceOffset);
       put(key, record, 0, record.length);
     }

@@ -23,7 +23,11 @@ final class Flusher {
 
   private static final long URGENT_CELL_PERIOD_NANOS = 50_000;
 
-  private static final int MIN_COUNTED_CELL_BYTES = 2 << 10;
+  private static final int MIN_COUNTED_RECORD_BYTES = 2 << 10;
+
+  /** A delta needs no index lookup, and recovery reads long runs of them faster. */
+  private static final int DELTA_COST_DIVISOR = 4;
+
   private static final int BATCH_CELL_COUNT = 16;
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -123,19 +127,23 @@ final class Flusher {
     }
     log.prefetch(keys);
     for (int index = 0; index < count && remainingStepBytes > 0; index++) {
-      countCell(writeBack.writeChanges(keys.get(index), cells[index]));
+      countCell(
+          Math.max(
+              writeBack.writeChanges(keys.get(index), cells[index]), MIN_COUNTED_RECORD_BYTES));
     }
   }
 
   private void writeOldestDeltas() {
     int count = log.getDeltas().getCells().listOldestDirtyCells(cells);
     for (int index = 0; index < count && remainingStepBytes > 0; index++) {
-      countCell(log.appendDelta(cells[index]));
+      countCell(
+          Math.max(log.appendDelta(cells[index]), MIN_COUNTED_RECORD_BYTES / 2)
+              / DELTA_COST_DIVISOR);
     }
   }
 
-  private void countCell(int length) {
-    remainingStepBytes -= Math.max(length, MIN_COUNTED_CELL_BYTES);
+  private void countCell(int countedBytes) {
+    remainingStepBytes -= countedBytes;
     stepCellCount++;
   }
 

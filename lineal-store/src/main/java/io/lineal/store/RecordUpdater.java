@@ -14,10 +14,12 @@ import io.lineal.store.cache.RecordCache;
 final class RecordUpdater {
   private final RecordCache cache;
   private final RecordBuffer buffer;
+  private final Evictor evictor;
   private byte[] merged = Bytes.EMPTY;
   private int[] valueOffsets = {};
 
-  RecordUpdater(RecordCache cache, RecordBuffer buffer) {
+  RecordUpdater(RecordCache cache, RecordBuffer buffer, Evictor evictor) {
+    this.evictor = evictor;
     this.cache = cache;
     this.buffer = buffer;
   }
@@ -69,5 +71,6 @@ final class RecordUpdater {
     merged = merger.writeDeltaResult(merged);
     long mask = ChangedFields.addDelta(record, cache.getTag(cell), delta, offset, merged);
     cache.setTag(cache.put(key, cell, merged, 0, HEADER_BYTES + merger.getFieldsLength()), mask);
+    evictor.scheduleIfNeeded();
   }
 }

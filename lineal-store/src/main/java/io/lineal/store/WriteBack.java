@@ -74,7 +74,7 @@ final class WriteBack {
     if (length == NO_DELTA) {
       return writeRecord(key, cell);
     }
-    log.appendCachedDelta(key, delta, length, /* keepsBody= */ false);
+    log.appendCachedDelta(key, delta, length);
     cache.markClean(cell);
     return length;
   }
@@ -88,7 +88,7 @@ final class WriteBack {
     if (!isDirty && (cache.getTag(cell) & ChangedFields.DELTA_IN_CACHE) == 0) {
       return 0;
     }
-    if (isDirty && !canWrite()) {
+    if (cache.getTag(cell) == ChangedFields.ALL && !canWrite()) {
       return -1;
     }
     Key key = cache.getKey(cell);
@@ -97,7 +97,11 @@ final class WriteBack {
       return canWrite() ? writeRecord(key, cell) : -1;
     }
     if (isDirty) {
-      log.appendCachedDelta(key, delta, length, /* keepsBody= */ true);
+      // The flush that would have written the record writes the delta instead.
+      int groupIndex = cache.getDirtySet().findGroup(cache.getId(cell));
+      RecordCache deltaCells = deltas.getCells();
+      int deltaId = deltaCells.getId(log.replaceDelta(key, delta, length));
+      deltaCells.getDirtySet().moveToOlderGroup(deltaId, groupIndex);
     } else {
       deltas.restoreBody(key, delta, length);
     }

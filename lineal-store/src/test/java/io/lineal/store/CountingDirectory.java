@@ -13,6 +13,9 @@ final class CountingDirectory implements StoreDirectory {
   long readBytes;
   long readCount;
 
+  /** Truncated or deleted. A file system that discards them delays other files' syncs. */
+  long freedBytes;
+
   private final Map<String, MemoryFile> files = new HashMap<>();
 
   @Override
@@ -21,19 +24,20 @@ final class CountingDirectory implements StoreDirectory {
   }
 
   @Override
-  public StoreFile openFile(String name) {
+  public MemoryFile openFile(String name) {
     return files.computeIfAbsent(name, _ -> new MemoryFile());
   }
 
   @Override
   public void deleteFile(String name) {
+    openFile(name).truncate(0);
     files.remove(name);
   }
 
   @Override
   public void sync() {}
 
-  private final class MemoryFile implements StoreFile {
+  final class MemoryFile implements StoreFile {
     private byte[] bytes = {};
     private int fileLength;
 
@@ -55,6 +59,7 @@ final class CountingDirectory implements StoreDirectory {
 
     @Override
     public void truncate(long length) {
+      freedBytes += Math.max(0, fileLength - length);
       fileLength = (int) length;
       if (bytes.length < fileLength) {
         bytes = Arrays.copyOf(bytes, 2 * Integer.highestOneBit(fileLength - 1));

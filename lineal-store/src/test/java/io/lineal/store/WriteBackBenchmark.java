@@ -37,6 +37,7 @@ final class WriteBackBenchmark {
   private static final int FIELD_COUNT = 16;
   private static final int BATCH_SIZE = 32;
   private static final int HOT_SET_SECONDS = 60;
+  private static final Duration REPLAYED_BATCH_DURATION = Duration.ofNanos(100_000);
   private static final double FLUSH_INTERVALS = 3.85;
 
   private final PagePool pool = new PagePool();
@@ -83,22 +84,28 @@ final class WriteBackBenchmark {
   private void measureRound() {
     long writtenBytes = directory.writtenBytes;
     long readBytes = directory.readBytes;
+    long freedBytes = directory.freedBytes;
     long maxDiskBytes = 0;
+    long maxSecondBytes = 0;
     applyNanos = 0;
     taskNanos = 0;
     updateLoadCount = 0;
     readMissCount = 0;
     for (int second = 0; second < ROUND_SECONDS; second++) {
+      long startBytes = directory.writtenBytes;
       runSecond();
+      maxSecondBytes = Math.max(maxSecondBytes, directory.writtenBytes - startBytes);
       maxDiskBytes = Math.max(maxDiskBytes, machine.store.getStatistics().diskBytes());
     }
     long writeCount = (long) ROUND_SECONDS * WRITES_PER_SECOND;
     StoreStatistics statistics = machine.store.getStatistics();
     System.out.printf(
-        "per write: %d B written, %d B read, %.3f loads, %d ns applying, %d ns in tasks;"
+        "per write: %d B written (%d in the worst second), %d B freed, %d B read, %.3f loads, %d ns applying, %d ns in tasks;"
             + " per record: %d B of files, %d B live, %d B of memory, %d B of deltas;"
             + " %.1f%% of reads miss%n",
         (directory.writtenBytes - writtenBytes) / writeCount,
+        maxSecondBytes / WRITES_PER_SECOND,
+        (directory.freedBytes - freedBytes) / writeCount,
         (directory.readBytes - readBytes) / writeCount,
         (double) updateLoadCount / writeCount,
         applyNanos / writeCount,
@@ -123,10 +130,7 @@ final class WriteBackBenchmark {
       for (int count = 0; count < READS_PER_SECOND / batchCount; count++) {
         readRecord(createKey(getIndexOfRank(Math.pow(RECORD_COUNT, random.nextDouble()) - 1)));
       }
-      long startNanos = getCpuNanos();
-      machine.runFor(Duration.ofSeconds(1).dividedBy(batchCount));
-      machine.runUntil(() -> !machine.store.isFull());
-      taskNanos += getCpuNanos() - startNanos;
+      runTasks(Duration.ofSeconds(1).dividedBy(batchCount));
     }
   }
 
@@ -170,25 +174,39 @@ final class WriteBackBenchmark {
     }
   }
 
+  /** Opens the store, replays five checkpoint intervals as it warms, and lets the warm-up end. */
   private void measureRestart() throws IOException {
-    for (int round = 0; round < 3; round++) {
-      machine.close();
-      long readBytes = directory.readBytes;
-      long readCount = directory.readCount;
-      long startNanos = getCpuNanos();
-      machine = openMachine();
-      long openNanos = getCpuNanos() - startNanos;
-      System.out.printf(
-          "open: %d ms of CPU, %d MB in %d reads, %d MB of deltas",
-          openNanos / 1_000_000,
-          (directory.readBytes - readBytes) / 1_000_000,
-          directory.readCount - readCount,
-          machine.store.getStatistics().deltaBytes() / 1_000_000);
-      machine.runFor(Duration.ofSeconds(5));
-      System.out.printf(
-          "; warm: %d ms of CPU, fully cached: %b%n",
-          (getCpuNanos() - startNanos - openNanos) / 1_000_000, machine.store.isFullyCached());
+    machine.close();
+    long readCount = directory.readCount;
+    long readBytes = directory.readBytes;
+    long startNanos = getCpuNanos();
+    machine = openMachine();
+    long openNanos = getCpuNanos() - startNanos;
+    readBytes = directory.readBytes - readBytes;
+    readCount = directory.readCount - readCount;
+    applyNanos = 0;
+    taskNanos = 0;
+    for (int count = 0; count < 5 * CHECKPOINT_SECONDS * WRITES_PER_SECOND; count += BATCH_SIZE) {
+      writeBatch();
+      runTasks(REPLAYED_BATCH_DURATION);
     }
+    long replayNanos = applyNanos + taskNanos;
+    taskNanos = 0;
+    runTasks(Duration.ofSeconds(5));
+    System.out.printf(
+        "restart, ms of CPU: %d to open, with %d MB in %d reads; %d to replay; %d to end the warm-up%n",
+        openNanos / 1_000_000,
+        readBytes / 1_000_000,
+        readCount,
+        replayNanos / 1_000_000,
+        taskNanos / 1_000_000);
+  }
+
+  private void runTasks(Duration duration) {
+    long startNanos = getCpuNanos();
+    machine.runFor(duration);
+    machine.runUntil(() -> !machine.store.isFull());
+    taskNanos += getCpuNanos() - startNanos;
   }
 
   private int getIndexOfRank(double rank) {

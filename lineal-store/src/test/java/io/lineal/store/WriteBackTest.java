@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,21 @@ final class WriteBackTest {
     verifyRecords();
   }
 
+  @Test
+  void flushInProgressCoversTheChangesOfRecordsThatAreEvicted() throws IOException {
+    putRecords(FIELD_COUNT);
+    changeRecords(() -> createFields(1));
+    AtomicBoolean flushed = new AtomicBoolean();
+    machine.store.flush(Duration.ofMinutes(1).toNanos(), () -> flushed.set(true));
+
+    machine.store.setMemoryBytes(1 << 20);
+    machine.runUntil(flushed::get);
+
+    assertThat(machine.store.isFullyCached()).isFalse();
+    restartMachine();
+    verifyRecords();
+  }
+
   private void putRecords(int fieldCount) {
     for (int index = 0; index < RECORD_COUNT; index++) {
       byte[] record = TestRecords.createRecord(++lastVersion, createFields(fieldCount));
@@ -119,14 +135,18 @@ final class WriteBackTest {
   /** Changes every record, and returns the bytes that a checkpoint then writes for each. */
   private long measureCheckpoint(Supplier<FieldsBuilder> changes) {
     long writtenBytes = directory.writtenBytes;
+    changeRecords(changes);
+    machine.blocking.flush();
+    return (directory.writtenBytes - writtenBytes) / RECORD_COUNT;
+  }
+
+  private void changeRecords(Supplier<FieldsBuilder> changes) {
     expected.replaceAll(
         (key, record) -> {
           byte[] delta = TestRecords.createRecord(++lastVersion, changes.get());
           machine.blocking.applyDelta(key, delta);
           return FieldMerger.applyDelta(record, delta, 0);
         });
-    machine.blocking.flush();
-    return (directory.writtenBytes - writtenBytes) / RECORD_COUNT;
   }
 
   private void restartAndVerify() throws IOException {

@@ -28,14 +28,13 @@ public final class DirtySet {
       minId = Math.min(minId, id);
     }
 
-    boolean tryRemove(int id) {
-      int index = id / Long.SIZE;
-      boolean isMember = index < words.length && (words[index] & (1L << id)) != 0;
-      if (isMember) {
-        words[index] &= ~(1L << id);
-        size--;
-      }
-      return isMember;
+    boolean contains(int id) {
+      return id / Long.SIZE < words.length && (words[id / Long.SIZE] & (1L << id)) != 0;
+    }
+
+    void remove(int id) {
+      words[id / Long.SIZE] &= ~(1L << id);
+      size--;
     }
 
     /** Returns the lowest ID from {@code firstId} on, which must exist. */
@@ -87,18 +86,32 @@ public final class DirtySet {
     removeFromGroup(oldId).add(newId);
   }
 
+  /** Returns the index of the group that has {@code id}. The open one follows the closed ones. */
+  public int findGroup(int id) {
+    int index = 0;
+    while (index < closedGroups.size() && !closedGroups.get(index).contains(id)) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Moves an ID that the set contains to the group at {@code groupIndex}, if that is older. */
+  public void moveToOlderGroup(int id, int groupIndex) {
+    if (groupIndex < findGroup(id)) {
+      remove(id);
+      closedGroups.get(groupIndex).add(id);
+    }
+  }
+
   /** Removes an ID that the set contains. */
   void remove(int id) {
     removeFromGroup(id);
   }
 
   private Group removeFromGroup(int id) {
-    for (int index = 0; index < closedGroups.size(); index++) {
-      if (closedGroups.get(index).tryRemove(id)) {
-        return closedGroups.get(index);
-      }
-    }
-    openGroup.tryRemove(id);
-    return openGroup;
+    int index = findGroup(id);
+    Group group = index < closedGroups.size() ? closedGroups.get(index) : openGroup;
+    group.remove(id);
+    return group;
   }
 }

@@ -193,8 +193,8 @@ public final class DeltaTable {
         .filter(cell -> cell >= 0);
   }
 
-  private long putDelta(
-      Key key, long cell, byte[] source, int offset, int length, boolean compresses) {
+  /** Replaces the delta in {@code cell}, keeps its location, and returns the new, dirty cell. */
+  long putDelta(Key key, long cell, byte[] source, int offset, int length, boolean compresses) {
     if (compresses) {
       return putValue(
           key,

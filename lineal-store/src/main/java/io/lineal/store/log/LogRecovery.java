@@ -1,6 +1,7 @@
 package io.lineal.store.log;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.Key;
 import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.disk.StoreDirectory;
 import java.io.IOException;
@@ -14,11 +15,16 @@ import org.slf4j.LoggerFactory;
 /** Reads the manifest and the summaries of a store that is being opened. All methods block. */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+  /** Reading across a longer gap takes more of a disk's time than a further read. */
+  private static final int MAX_GAP_BYTES = 32 << 10;
+
   private static final int BATCH_ITEM_COUNT = 64;
   private static final int MAX_READ_BYTES = 192 << 10;
 
   private final StoreDirectory directory;
   private final Set<String> unlistedFiles = new HashSet<>();
+  private final byte[] runBytes = new byte[MAX_READ_BYTES];
   private final Summary summary = new Summary();
   private final EntryCodec codec = new EntryCodec();
 
@@ -57,11 +63,12 @@ final class LogRecovery {
   /** Adds the entries of {@code segment}, whose file is open, to {@code contents}. */
   void readEntries(Segment segment, LogContents contents) throws IOException {
     byte[] bytes = new byte[segment.summaryLength];
-    if (!summary.load(segment, bytes, readBytes(segment, segment.getSummaryOffset(), bytes))) {
+    if (!summary.load(
+        segment, bytes, readBytes(segment, segment.getSummaryOffset(), bytes, bytes.length))) {
       LOG.warn("The summary of {} is damaged; its records are read instead", getPath(segment));
       segment.needsCleaning = true;
       byte[] data = new byte[segment.dataLength];
-      if (!summary.rebuild(segment, data, readBytes(segment, 0, data))) {
+      if (!summary.rebuild(segment, data, readBytes(segment, 0, data, data.length))) {
         throw new CorruptStoreException(
             "the summary and a record of " + getPath(segment) + " are both damaged", null);
       }
@@ -100,15 +107,26 @@ final class LogRecovery {
   private void restoreRun(LogContents contents, long[] locations, int first, int end) {
     Segment segment = contents.segments.getSegment(DeltaTable.getFileNumber(locations[first]));
     int start = DeltaTable.getOffset(locations[first]);
-    byte[] bytes = new byte[getEndOffset(locations[end - 1]) - start];
-    int length = readBytes(segment, start, bytes);
-    for (int index = first; index < end; index++) {
-      int offset = DeltaTable.getOffset(locations[index]) - start;
-      if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
-        contents.restoreDelta(EntryCodec.getKey(bytes, offset), bytes, offset);
-      } else if (length < bytes.length && end - first > 1) {
+    int runLength = getEndOffset(locations[end - 1]) - start;
+    int length = readBytes(segment, start, runBytes, runLength);
+    if (length < runLength && end - first > 1) {
+      for (int index = first; index < end; index++) {
         restoreRun(contents, locations, index, index + 1); // The bad sector may be another's.
       }
+      return;
+    }
+    List<Key> keys = new ArrayList<>();
+    int[] offsets = new int[end - first];
+    for (int index = first; index < end; index++) {
+      int offset = DeltaTable.getOffset(locations[index]) - start;
+      if (codec.isIntact(runBytes, offset, length, segment, start + offset)) {
+        offsets[keys.size()] = offset;
+        keys.add(EntryCodec.getKey(runBytes, offset));
+      }
+    }
+    contents.prefetch(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      contents.restoreDelta(keys.get(index), runBytes, offsets[index]);
     }
   }
 
@@ -116,7 +134,9 @@ final class LogRecovery {
     int end = first + 1;
     while (end < locations.length
         && DeltaTable.getFileNumber(locations[end]) == DeltaTable.getFileNumber(locations[first])
-        && getEndOffset(locations[end]) - DeltaTable.getOffset(locations[first]) < MAX_READ_BYTES) {
+        && getEndOffset(locations[end]) - DeltaTable.getOffset(locations[first]) < MAX_READ_BYTES
+        && DeltaTable.getOffset(locations[end]) - getEndOffset(locations[end - 1])
+            < MAX_GAP_BYTES) {
       end++;
     }
     return end;
@@ -126,9 +146,9 @@ final class LogRecovery {
     return DeltaTable.getOffset(location) + DeltaTable.getEntryLength(location);
   }
 
-  private static int readBytes(Segment segment, int offset, byte[] target) {
+  private static int readBytes(Segment segment, int offset, byte[] target, int length) {
     try {
-      return segment.getFile().read(offset, target, target.length);
+      return segment.getFile().read(offset, target, length);
     } catch (IOException e) {
       LOG.warn("A segment is unreadable: {}", e.toString());
       return 0;

@@ -265,26 +265,29 @@ public final class RecordLog {
   }
 
   /**
-   * Makes the start of {@code delta} the key's delta. It has every field in which a cached record
-   * differs from the stored one.
-   *
-   * @param keepsBody false if the record stays cached until {@link DeltaTable#restoreBody}
+   * Makes the start of {@code delta} the key's delta, and returns its cell, which is dirty. It has
+   * every field in which a cached record differs from the stored one.
    */
-  public void appendCachedDelta(Key key, byte[] delta, int length, boolean keepsBody) {
+  public long replaceDelta(Key key, byte[] delta, int length) {
+    changeCount++;
+    long cell = contents.deltas.find(key);
+    contents.advanceRecord(key, cell, delta, 0);
+    return contents.deltas.putDelta(key, cell, delta, 0, length, /* compresses= */ true);
+  }
+
+  /**
+   * Like {@link #replaceDelta}, but appends the delta and keeps only its location. The record must
+   * stay cached until {@link DeltaTable#restoreBody} or a later write.
+   */
+  public void appendCachedDelta(Key key, byte[] delta, int length) {
     long cell = contents.deltas.find(key);
     contents.advanceRecord(key, cell, delta, 0);
     SegmentWriter.Buffer buffer =
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
     int offset = buffer.getEndIndex();
     EntryCodec.encodeRecord(key, delta, length, buffer.bytes(), offset);
-    contents.deltas.putWritten(
-        key,
-        cell,
-        addDeltaEntry(buffer, key, cell, delta),
-        length,
-        buffer.bytes(),
-        EntryCodec.getBodyOffset(key, offset),
-        keepsBody ? EntryCodec.getBodyLength(buffer.bytes(), offset) : 0);
+    long location = addDeltaEntry(buffer, key, cell, delta);
+    contents.deltas.putWritten(key, cell, location, length, Bytes.EMPTY, 0, 0);
   }
 
   /** Adds the entry at the end of {@code buffer} in place of that of {@code cell}. */
