@@ -29,7 +29,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -45,7 +45,7 @@ class MessageCodecTest {
   };
 
   private static final Status[] VERSION_5_STATUSES =
-      Arrays.copyOf(Status.values(), Status.OVERFLOW.ordinal() + 1);
+      EnumSet.range(Status.OK, Status.OVERFLOW).toArray(Status[]::new);
 
   private final Random random = new Random();
 
