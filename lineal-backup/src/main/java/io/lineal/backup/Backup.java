@@ -157,7 +157,7 @@ public final class Backup {
               .toEpochMilli();
       IncrementManifest manifest =
           new IncrementManifest(
-              IncrementManifest.FORMAT_VERSION,
+              writer.getFormatVersion(),
               generation,
               client.getSiteNames(),
               partitionCount,

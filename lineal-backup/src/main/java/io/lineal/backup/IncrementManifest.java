@@ -42,6 +42,8 @@ public record IncrementManifest(
   /** Covers every file of an increment. Version 4 added updates with an expiry time. */
   public static final int FORMAT_VERSION = 4;
 
+  static final int FORMAT_VERSION_WITHOUT_EXPIRING_UPDATES = 3;
+
   private static final int MIN_FORMAT_VERSION = 2;
 
   static final String FILE_NAME = "manifest.json";

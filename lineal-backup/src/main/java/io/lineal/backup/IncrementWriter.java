@@ -2,6 +2,7 @@ package io.lineal.backup;
 
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.RecordFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ final class IncrementWriter implements Closeable {
   private final List<PartitionFile> files = new ArrayList<>();
   private long eventCount;
   private long byteCount;
+  private boolean hasExpiringUpdate;
 
   private record PartitionFile(Path path, MessageDigest digest, EventFile.Writer writer) {}
 
@@ -45,8 +47,17 @@ final class IncrementWriter implements Closeable {
     for (ChangePage.Entry entry : entries) {
       files.get(partition).writer().writeEntry(entry);
       eventCount++;
+      hasExpiringUpdate |=
+          entry.kind() == ChangePage.Kind.DELTA && RecordFormat.hasExpiry(entry.record(), 0);
       byteCount += EventFile.computeLength(entry);
     }
+  }
+
+  /** Returns the lowest version that has the events, so that a rollback can use the backup. */
+  int getFormatVersion() {
+    return hasExpiringUpdate
+        ? IncrementManifest.FORMAT_VERSION
+        : IncrementManifest.FORMAT_VERSION_WITHOUT_EXPIRING_UPDATES;
   }
 
   long getEventCount() {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.ChangePage.Entry;
 import io.lineal.protocol.ChangePage.Kind;
 import io.lineal.protocol.FieldsBuilder;
@@ -61,6 +62,28 @@ class RestorePointTest {
     assertThat(readRecords(400L)).isEqualTo(Map.of("a", "8 [z]", "b", "9 [z]"));
     assertThat(readRecords(null)).containsOnlyKeys("a", "b", "c");
     assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void onlyAnUpdateWithAnExpiryTimeRaisesTheFormat() throws IOException {
+    writeIncrement(4, 500, 600, withExpiry(createEntry(IMAGE, "d", 1, 510, "x")));
+    writeIncrement(5, 600, 700, withExpiry(createEntry(DELTA, "d", 2, 610, "y")));
+    RestorePoint point = RestorePoint.select(root, null);
+    Map<Key, VersionedRecord> records = new HashMap<>();
+
+    point.readRecords(temporaryDirectory, record -> records.put(record.getKey(), record));
+
+    assertThat(point.getIncrement(4).manifest().format()).isEqualTo(3);
+    assertThat(point.getIncrement(5).manifest().format()).isEqualTo(4);
+    assertThat(records.get(Key.of("d")))
+        .isNotNull()
+        .extracting(VersionedRecord::getVersion, VersionedRecord::getExpiryTime)
+        .containsExactly(2L, Instant.ofEpochMilli(9000));
+  }
+
+  private static Entry withExpiry(Entry entry) {
+    byte[] record = RecordFormat.withExpiry(entry.record(), 9000);
+    return new Entry(entry.kind(), entry.key(), entry.timeMillis(), record);
   }
 
   @Test
@@ -250,7 +273,7 @@ class RestorePointTest {
       }
       writer.commit(
           new IncrementManifest(
-              IncrementManifest.FORMAT_VERSION,
+              writer.getFormatVersion(),
               0,
               siteNames,
               PARTITION_COUNT,
