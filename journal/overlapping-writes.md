@@ -9,14 +9,15 @@ The leader could already order many writes to a key in one entry. Only the front
 
 A write names the ID of its predecessor (T6). The leader orders it only if that write is pending or remembered, which it already looks up to recognize retries. The log then commits them in that order, or a prefix of them.
 
-Everything else is one definite refusal, `NOT_ORDERED`: a missing predecessor, a write that would take no version, a master at another site, a command that reads first. `WriteBatch` sends the writes that have waited together as a chain,
-and keeps the refused ones for the next round, whose first write has no predecessor. So the worst case is the old behaviour, and no log entry or message between sites changes. After a break, a round is one longer than the part that succeeded, and it then grows fourfold.
+Everything else is one definite refusal, `NOT_ORDERED`: a missing predecessor, a write that would take no version, a command that reads first. `WriteBatch` sends the writes that have waited together as a chain,
+and keeps the refused ones for the next round, whose first write has no predecessor. So the worst case is the old behaviour, and no log entry changes. A forwarded write carries its predecessor, and a move carries the remembered IDs, so a chain survives both. After a break, a round is one longer than the part that succeeded, and it then grows fourfold.
 
 A chain takes at most half of the 2,000 pending writes of a key, so that two pipelines cannot get a third client refused.
+
+I first refused a linked write at any site but its master, because three writes in a row move a record. That overlooked a counter that several sites write: it stays where it is, and the others got one write for each round trip.
 
 ## Rejected on paper
 
 - Version conditions `v`, `v + 1`, ... in place of IDs. If another client takes `v + 1`, the first write fails and the second commits.
 - Answering a linked write that takes no version. It is evaluated on the committed record after a barrier, which can precede its predecessor.
-- The predecessor in a forwarded request. It would help only a key that stays at another site, because three writes in a row move a record.
 - The chain in the Java client's own queue (T4). A refused write must also stop those behind it, which only the Redis front end promises.

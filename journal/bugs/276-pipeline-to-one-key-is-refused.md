@@ -41,7 +41,7 @@ Rejected on paper: merging waiting writes into one, because versions and writes 
 ## The fix
 
 The writes overlap, and none starts late: [the design](../overlapping-writes.md). A bulk load names its connection `:bulk`.
-Writes that change nothing or read first still take a turn each, as do those to a key that stays at another site.
+Writes that change nothing or read first still take a turn each.
 
 ## Test
 

@@ -56,6 +56,9 @@ public record WriteRequest(
 
   public static final long NO_PREDECESSOR = 0;
 
+  /** Added to an encoded operation if the ID of a predecessor follows. */
+  public static final int PREDECESSOR_FLAG = 128;
+
   public static final int AUTOMATIC_MASTER = -1;
 
   /** Stands for the default of the identity or the cluster, which the receiving node fills in. */

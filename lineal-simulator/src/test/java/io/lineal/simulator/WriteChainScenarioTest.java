@@ -5,6 +5,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -16,7 +17,12 @@ import org.junit.jupiter.api.Test;
 /** T6. {@link Timelines} checks at every commit that the write's predecessor has committed. */
 final class WriteChainScenarioTest extends ScriptedScenario {
   WriteChainScenarioTest() {
-    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+    super(createConfiguration(FormatLevel.CURRENT));
+  }
+
+  private static Configuration createConfiguration(FormatLevel level) {
+    return createConfiguration(/* importsByValue= */ true, 1 << 20, 1 << 30, FaultRates.NONE)
+        .withInitialFormatLevel(level);
   }
 
   @BeforeEach
@@ -26,30 +32,43 @@ final class WriteChainScenarioTest extends ScriptedScenario {
 
   @Test
   void ordersAChainWithoutWaitingForItsCommits() {
-    List<Write> chain = createChain(100, WriteRequest.UNCONDITIONAL);
+    List<Write> chain = createChain(this, 100, WriteRequest.UNCONDITIONAL);
 
-    assertThat(submitAll(0, chain)).containsOnly(Status.OK);
+    assertThat(submitAll(this, 0, chain)).containsOnly(Status.OK);
     assertThat(chain).map(write -> write.version).isSorted();
   }
 
   @Test
   void refusesTheWritesBehindAMissingOne() {
-    List<Write> chain = createChain(5, WriteRequest.UNCONDITIONAL);
+    List<Write> chain = createChain(this, 5, WriteRequest.UNCONDITIONAL);
     chain.remove(2);
 
-    assertThat(submitAll(0, chain))
+    assertThat(submitAll(this, 0, chain))
         .containsExactly(Status.OK, Status.OK, Status.NOT_ORDERED, Status.NOT_ORDERED);
   }
 
   @Test
   void refusesALinkedWriteThatWouldTakeNoVersion() {
-    assertThat(submitAll(0, createChain(3, /* condition= */ 3)))
+    assertThat(submitAll(this, 0, createChain(this, 3, /* condition= */ 3)))
         .containsExactly(Status.OK, Status.NOT_ORDERED, Status.NOT_ORDERED);
   }
 
+  /** The third write moves the record, so the rest is redirected to the writer's site. */
   @Test
-  void forwardsOnlyTheFirstWrite() {
-    assertThat(submitAll(1, createChain(3, WriteRequest.UNCONDITIONAL)))
+  void forwardsAChainAndKeepsItsOrderThroughTheMove() {
+    List<Write> chain = createChain(this, 10, WriteRequest.UNCONDITIONAL);
+
+    assertThat(submitAll(this, 1, chain)).containsOnly(Status.OK);
+    assertThat(chain).map(write -> write.version).isSorted();
+    assertThat(cluster.timelines.getLatest(KEY).masterSite()).isEqualTo(1);
+  }
+
+  @Test
+  void forwardsNoLinkedWriteAtThePreviousLevel() {
+    ScriptedScenario previous = new ScriptedScenario(createConfiguration(FormatLevel.PREVIOUS)) {};
+    previous.insertKeyThrough(1);
+
+    assertThat(submitAll(previous, 1, createChain(previous, 3, WriteRequest.UNCONDITIONAL)))
         .containsExactly(Status.OK, Status.NOT_ORDERED, Status.NOT_ORDERED);
   }
 
@@ -57,12 +76,12 @@ final class WriteChainScenarioTest extends ScriptedScenario {
   @Test
   void keepsTheOrderOfChainsThroughMovesAndFailovers() {
     int linkedCommitCount = 0;
-    for (int round = 0; round < 60; round++) {
-      int site = cluster.timelines.getLatest(KEY).masterSite();
-      List<Write> chain = createChain(8, WriteRequest.UNCONDITIONAL);
+    for (int round = 0; round < 120; round++) {
+      int site = cluster.drawSite();
+      List<Write> chain = createChain(this, 8, WriteRequest.UNCONDITIONAL);
       chain.forEach(write -> client.write(site, write));
-      environment.loop.runFor(environment.random.nextLong(20 * MILLISECOND));
-      Node leader = cluster.selectLeader(site);
+      environment.loop.runFor(environment.random.nextLong(100 * MILLISECOND));
+      Node leader = cluster.selectLeader(cluster.drawSite());
       if (round % 2 == 0) {
         moveKey(KEY, (site + 1) % cluster.getSiteCount());
       } else {
@@ -80,16 +99,16 @@ final class WriteChainScenarioTest extends ScriptedScenario {
     liveness.checkConvergence();
   }
 
-  private List<Write> createChain(int length, long condition) {
+  private static List<Write> createChain(ScriptedScenario scenario, int length, long condition) {
     List<Write> chain = new ArrayList<>();
     while (chain.size() < length) {
       chain.add(
-          cluster.timelines.registerWrite(
+          scenario.cluster.timelines.registerWrite(
               new WriteRequest(
                   0,
                   KEY,
-                  environment.loop.getNanos() + TIMEOUT,
-                  environment.random.nextLong(),
+                  scenario.environment.loop.getNanos() + TIMEOUT,
+                  scenario.environment.random.nextLong(),
                   Operation.UPDATE,
                   encodeField("name"),
                   condition,
@@ -104,16 +123,16 @@ final class WriteChainScenarioTest extends ScriptedScenario {
   }
 
   /** Sends one attempt of each write at one instant, and returns their outcomes in that order. */
-  private List<Status> submitAll(int site, List<Write> writes) {
+  private static List<Status> submitAll(ScriptedScenario scenario, int site, List<Write> writes) {
     List<List<Status>> statuses =
         writes.stream().<List<Status>>map(_ -> new ArrayList<>()).toList();
-    Node leader = cluster.selectLeader(site);
+    Node leader = scenario.cluster.selectLeader(site);
     for (int index = 0; index < writes.size(); index++) {
       List<Status> target = statuses.get(index);
-      cluster.replyChecker.submitWrite(
+      scenario.cluster.replyChecker.submitWrite(
           leader, writes.get(index), reply -> target.add(reply.status()));
     }
-    waitUntil(() -> statuses.stream().noneMatch(List::isEmpty));
+    scenario.waitUntil(() -> statuses.stream().noneMatch(List::isEmpty));
     return statuses.stream().map(List::getFirst).toList();
   }
 }

@@ -456,11 +456,17 @@ public final class MessageCodec {
         boolean hasExpiry = !write.expiry().isDefault();
         output
             .putLong(write.writeId())
-            .putByte(write.operation().ordinal() | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
+            .putByte(
+                write.operation().ordinal()
+                    | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0)
+                    | (write.hasPredecessor() ? WriteRequest.PREDECESSOR_FLAG : 0))
             .putSized(write.fields());
         output.putLong(write.condition()).putByte(write.siteCount()).putByte(write.masterSite());
         if (hasExpiry) {
           output.putLong(write.expiry().encode());
+        }
+        if (write.hasPredecessor()) {
+          output.putLong(write.predecessorId());
         }
       }
     }
@@ -490,20 +496,23 @@ public final class MessageCodec {
           requestId, key, deadlineNanos, READ_LEVELS[input.get()], input.getLong());
     }
     long writeId = input.getLong();
-    int operationCode = input.get();
+    int operationCode = Byte.toUnsignedInt(input.get());
     return new WriteRequest(
         requestId,
         key,
         deadlineNanos,
         writeId,
-        OPERATIONS[operationCode & ~ExpiryChange.OPERATION_FLAG],
+        OPERATIONS[operationCode & ~(ExpiryChange.OPERATION_FLAG | WriteRequest.PREDECESSOR_FLAG)],
         readSized(input),
         input.getLong(),
         input.get(),
         input.get(),
         (operationCode & ExpiryChange.OPERATION_FLAG) == 0
             ? ExpiryChange.DEFAULT
-            : ExpiryChange.decode(input.getLong()));
+            : ExpiryChange.decode(input.getLong()),
+        (operationCode & WriteRequest.PREDECESSOR_FLAG) == 0
+            ? WriteRequest.NO_PREDECESSOR
+            : input.getLong());
   }
 
   private static void writeCopyRequest(ByteSink output, CopyRequest request) {

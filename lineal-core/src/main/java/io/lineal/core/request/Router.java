@@ -27,6 +27,7 @@ import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.MutableRead;
@@ -495,8 +496,10 @@ public final class Router {
     if (call.deletesExpired) {
       // The delete is not forwarded: the new master decides on expiry by its own clock.
       calls.fail(call, Status.NOT_LEADER);
-    } else if (call.request instanceof WriteRequest write && write.hasPredecessor()) {
-      calls.fail(call, Status.NOT_ORDERED); // T6: a forward cannot name the predecessor.
+    } else if (call.request instanceof WriteRequest write
+        && write.hasPredecessor()
+        && replica.state().getFormatLevel() == FormatLevel.PREVIOUS) {
+      calls.fail(call, Status.NOT_ORDERED); // T6: the master may not know predecessors.
     } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {

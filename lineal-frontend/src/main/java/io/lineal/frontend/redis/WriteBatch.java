@@ -64,7 +64,9 @@ final class WriteBatch extends KeyedQueue.Task {
     }
   }
 
-  /** A chain that breaks again and again, as at a remote master, must waste few attempts. */
+  /**
+   * A chain that breaks again and again, as with writes without effect, must waste few attempts.
+   */
   private void endRound() {
     List<Member> round = members.subList(0, roundSize);
     round.removeIf(Member::hasReply);

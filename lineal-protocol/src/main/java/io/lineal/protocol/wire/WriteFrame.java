@@ -10,9 +10,6 @@ import io.netty.buffer.ByteBuf;
 public record WriteFrame(WriteRequest request) implements Frame {
   private static final Operation[] OPERATIONS = Operation.values();
 
-  /** Added to the operation code if the ID of a predecessor follows. */
-  private static final int PREDECESSOR_FLAG = 128;
-
   /** Returns true if the frame header at the start of {@code in} is that of a too large write. */
   public static boolean isOversized(ByteBuf in) {
     int start = in.readerIndex();
@@ -35,7 +32,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
         .writeByte(
             FrameEncoding.getCode(request.operation())
                 | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0)
-                | (request.hasPredecessor() ? PREDECESSOR_FLAG : 0))
+                | (request.hasPredecessor() ? WriteRequest.PREDECESSOR_FLAG : 0))
         .writeByte(request.siteCount())
         .writeByte(request.masterSite());
     if (hasExpiry) {
@@ -56,7 +53,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
     int operationCode = in.readUnsignedByte();
     Operation operation =
         FrameEncoding.decodeEnum(
-            operationCode & ~(ExpiryChange.OPERATION_FLAG | PREDECESSOR_FLAG),
+            operationCode & ~(ExpiryChange.OPERATION_FLAG | WriteRequest.PREDECESSOR_FLAG),
             OPERATIONS,
             "operation");
     int siteCount = in.readByte();
@@ -66,7 +63,9 @@ public record WriteFrame(WriteRequest request) implements Frame {
             ? ExpiryChange.DEFAULT
             : ExpiryChange.decode(in.readLongLE());
     long predecessorId =
-        (operationCode & PREDECESSOR_FLAG) == 0 ? WriteRequest.NO_PREDECESSOR : in.readLongLE();
+        (operationCode & WriteRequest.PREDECESSOR_FLAG) == 0
+            ? WriteRequest.NO_PREDECESSOR
+            : in.readLongLE();
     Key key = Key.wrap(FrameEncoding.readShortBytes(in));
     byte[] fields = FrameEncoding.readRemainingBytes(in);
     return new WriteFrame(
