@@ -4,11 +4,11 @@ import static io.lineal.core.partition.ExpiryClock.TOLERANCE_MILLIS;
 
 import io.lineal.core.message.ClockReading;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * E4: the recent readings of the clocks of a replica's peers. The nodes of a site share a time
@@ -26,6 +26,10 @@ final class PeerClocks {
   private boolean hasReadOtherSite;
 
   private record Sample(ClockReading reading, long uptimeMillis) {
+    boolean hasWallClock() {
+      return reading.wallMillis() != ClockReading.UNKNOWN;
+    }
+
     long getWallOffset() {
       return reading.wallMillis() - uptimeMillis;
     }
@@ -53,13 +57,21 @@ final class PeerClocks {
 
   /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */
   void selectVotes(long ownOffset) {
-    offsets =
-        LongStream.concat(
-                listWallOffsets(samplesByOtherSite),
-                listWallOffsets(samplesByLocalNode)
-                    .filter(offset -> samplesByOtherSite.isEmpty() || !isNear(offset, ownOffset)))
-            .sorted()
-            .toArray();
+    long[] votes = new long[getPeerCount()];
+    int count = 0;
+    for (Sample sample : samplesByOtherSite.values()) {
+      if (sample.hasWallClock()) {
+        votes[count++] = sample.getWallOffset();
+      }
+    }
+    for (Sample sample : samplesByLocalNode.values()) {
+      if (sample.hasWallClock()
+          && (samplesByOtherSite.isEmpty() || !isNear(sample.getWallOffset(), ownOffset))) {
+        votes[count++] = sample.getWallOffset();
+      }
+    }
+    offsets = count == votes.length ? votes : Arrays.copyOf(votes, count);
+    Arrays.sort(offsets);
   }
 
   boolean hasReadOtherSite() {
@@ -86,11 +98,20 @@ final class PeerClocks {
 
   /** Returns the latest of the peers' confirmed expiry clocks, minus the uptime. */
   OptionalLong findConfirmedOffset() {
-    return Stream.of(samplesByOtherSite, samplesByLocalNode)
-        .flatMap(samples -> samples.values().stream())
-        .filter(sample -> sample.reading.confirmedMillis() != ClockReading.UNKNOWN)
-        .mapToLong(sample -> sample.reading.confirmedMillis() - sample.uptimeMillis)
-        .max();
+    long offset =
+        Math.max(findConfirmedOffset(samplesByOtherSite), findConfirmedOffset(samplesByLocalNode));
+    return offset == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(offset);
+  }
+
+  /** Runs for every status, so it uses no stream. Returns {@code Long.MIN_VALUE} for none. */
+  private static long findConfirmedOffset(Map<Integer, Sample> samples) {
+    long offset = Long.MIN_VALUE;
+    for (Sample sample : samples.values()) {
+      if (sample.reading.confirmedMillis() != ClockReading.UNKNOWN) {
+        offset = Math.max(offset, sample.reading.confirmedMillis() - sample.uptimeMillis);
+      }
+    }
+    return offset;
   }
 
   /**
@@ -116,9 +137,7 @@ final class PeerClocks {
   }
 
   private static LongStream listWallOffsets(Map<Integer, Sample> samples) {
-    return samples.values().stream()
-        .filter(sample -> sample.reading.wallMillis() != ClockReading.UNKNOWN)
-        .mapToLong(Sample::getWallOffset);
+    return samples.values().stream().filter(Sample::hasWallClock).mapToLong(Sample::getWallOffset);
   }
 
   /** Two clocks can err in opposite directions. */
