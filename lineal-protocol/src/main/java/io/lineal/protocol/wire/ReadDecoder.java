@@ -118,7 +118,9 @@ public final class ReadDecoder {
         in.getLongLE(index));
     in.getBytes(index + KEY_OFFSET, read.resizeKey(keyLength), 0, keyLength);
     read.hashKey();
-    remainingCount--;
+    if (--remainingCount == 0) {
+      fieldNames = null; // An idle connection must not keep up to a megabyte of names.
+    }
     idOffset = targetOffset + KEY_OFFSET + keyLength;
     targetOffset = idOffset + Long.BYTES;
     return MODES[codes >> ReadFrame.MODE_SHIFT];
@@ -129,7 +131,7 @@ public final class ReadDecoder {
     return frameBytes;
   }
 
-  /** Returns the {@link ReadFrame#fieldNames} of all reads of the open frame. */
+  /** Returns the {@link ReadFrame#fieldNames} of the next read. */
   public @Nullable List<byte[]> getFieldNames() {
     return fieldNames;
   }

@@ -78,12 +78,14 @@ class ReadDecoderTest {
     List<String> reads = new ArrayList<>();
     boolean opened = decoder.tryOpenFrame(input, FRAME_INDEX);
     while (opened && decoder.hasNextRead()) {
+      List<byte[]> names = decoder.getFieldNames();
       ReadFrame.Mode mode = decoder.decodeNextRead(input, FRAME_INDEX, read);
       assertThat(read.getKeyHash()).isEqualTo(read.createKey().getHash());
       assertThat(read.computeSlot()).isEqualTo(read.createKey().getSlot());
-      ReadFrame frame = new ReadFrame(read.createRequest(), decoder.getFieldNames(), mode);
+      ReadFrame frame = new ReadFrame(read.createRequest(), names, mode);
       reads.add(describeRead(frame, decoder.getFrameBytes()));
     }
+    assertThat(opened ? decoder.getFieldNames() : null).isNull();
     return reads;
   }
 

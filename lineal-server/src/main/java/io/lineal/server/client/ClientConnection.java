@@ -25,7 +25,6 @@ import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Principal;
-import io.lineal.server.client.RequestLookahead.DecodedRequest;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
@@ -50,7 +49,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final RecordRequests recordRequests;
   private final PageRequests pageRequests;
   private final ControlRequests controlRequests;
-  private final RequestLookahead lookahead = new RequestLookahead(this::prefetchRecords);
+  private final RequestLookahead lookahead;
 
   /** A write may have committed, so unlike a read's its reply is never replaced by a refusal. */
   private final Responder writeResponder = this::sendReply;
@@ -76,6 +75,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     this.hello = hello;
     this.principal = principal;
     this.connections = connections;
+    this.lookahead = new RequestLookahead(connections.requestPool, this::prefetchRecords);
     this.recordRequests = new RecordRequests(service, principal, this::submitRequest);
     this.pageRequests =
         new PageRequests(
@@ -159,7 +159,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     } else {
       handleFrame(request.frame);
     }
-    request.clear();
+    connections.requestPool.releaseRequest(request);
     return true;
   }
 

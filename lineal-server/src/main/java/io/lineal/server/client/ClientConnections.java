@@ -16,6 +16,8 @@ public final class ClientConnections {
   private static final int CHECKS_PER_LIMIT = 4;
   private static final long MAX_RELAYED_BYTES = 16 << 20;
 
+  final DecodedRequest.Pool requestPool = new DecodedRequest.Pool();
+
   private final Set<ClientConnection> connections = new HashSet<>();
   private final AtomicLong relayedBytes = new AtomicLong();
   private final Shard shard;

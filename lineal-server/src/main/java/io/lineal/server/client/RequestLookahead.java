@@ -1,15 +1,12 @@
 package io.lineal.server.client;
 
-import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.ReadLevel;
-import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.ReadDecoder;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +15,16 @@ import org.jspecify.annotations.Nullable;
  * pressure still acts between two requests.
  */
 final class RequestLookahead {
-  private static final int MAX_RUN_LENGTH = 32;
+  static final int MAX_RUN_LENGTH = 32;
 
   /** Bounds the decoded copies that a paused connection holds beside its input. */
   private static final int MAX_EARLY_FRAME_LENGTH = 4 << 10;
 
-  /** Grows to the longest run, and is then reused. */
-  private final List<DecodedRequest> requests = new ArrayList<>();
-
+  private final ArrayDeque<DecodedRequest> requests = new ArrayDeque<>();
   private final ReadDecoder readDecoder = new ReadDecoder();
   private final long[] keyHashes = new long[MAX_RUN_LENGTH];
+  private final DecodedRequest.Pool pool;
   private final Prefetcher prefetcher;
-  private int runLength;
-  private int nextIndex;
 
   /** Receives the keys of a run that are about to be looked up. */
   @FunctionalInterface
@@ -39,63 +33,43 @@ final class RequestLookahead {
     void prefetchRecords(int slot, long[] keyHashes, int count);
   }
 
-  /** One read, or any other frame. It is valid until the next {@link #readRequest}. */
-  static final class DecodedRequest {
-    final MutableRead read = new MutableRead();
-    ReadFrame.Mode mode = ReadFrame.Mode.NAMED;
-    @Nullable List<byte[]> fieldNames;
-
-    /** Null for a read. */
-    @Nullable Frame frame;
-
-    /** The input that the request consumes. */
-    private int byteCount;
-
-    /** Keeps an idle connection from holding a large write or list of names. */
-    void clear() {
-      frame = null;
-      fieldNames = null;
-    }
-  }
-
-  RequestLookahead(Prefetcher prefetcher) {
+  RequestLookahead(DecodedRequest.Pool pool, Prefetcher prefetcher) {
+    this.pool = pool;
     this.prefetcher = prefetcher;
   }
 
-  /** Has the effect of {@link Frames#read}, but returns a multi-read as its single reads. */
+  /**
+   * Has the effect of {@link Frames#read}, but returns a multi-read as its single reads. The caller
+   * releases the result to the pool.
+   */
   @Nullable DecodedRequest readRequest(ByteBuf in) {
-    if (nextIndex == runLength) {
+    if (requests.isEmpty()) {
       decodeRun(in);
-      if (runLength == 0) {
-        return null;
-      }
       prefetchRecords();
     }
-    DecodedRequest request = requests.get(nextIndex++);
-    in.skipBytes(request.byteCount);
+    DecodedRequest request = requests.poll();
+    if (request != null) {
+      in.skipBytes(request.byteCount);
+    }
     return request;
   }
 
   /** A multi-read that the last run did not finish is now at the start of {@code in}. */
   private void decodeRun(ByteBuf in) {
-    runLength = 0;
-    nextIndex = 0;
     int frameIndex = in.readerIndex();
-    while (runLength < MAX_RUN_LENGTH
-        && (runLength == 0 || readDecoder.hasNextRead() || hasSmallFrame(in, frameIndex))) {
-      if (runLength == requests.size()) {
-        requests.add(new DecodedRequest());
-      }
-      DecodedRequest request = requests.get(runLength);
+    while (requests.size() < MAX_RUN_LENGTH
+        && (requests.isEmpty() || readDecoder.hasNextRead() || hasSmallFrame(in, frameIndex))) {
+      DecodedRequest request = pool.acquireRequest();
       if (readDecoder.hasNextRead() || readDecoder.tryOpenFrame(in, frameIndex)) {
         request.fieldNames = readDecoder.getFieldNames();
         request.mode = readDecoder.decodeNextRead(in, frameIndex, request.read);
         request.byteCount = readDecoder.hasNextRead() ? 0 : readDecoder.getFrameBytes();
       } else if (!tryDecodeFrame(in, frameIndex, request)) {
+        pool.releaseRequest(request);
         return;
       }
       frameIndex += request.byteCount;
-      runLength++;
+      requests.add(request);
     }
   }
 
@@ -117,8 +91,7 @@ final class RequestLookahead {
   private void prefetchRecords() {
     int count = 0;
     int slot = 0;
-    for (int index = 0; index < runLength; index++) {
-      DecodedRequest request = requests.get(index);
+    for (DecodedRequest request : requests) {
       if (request.frame instanceof WriteFrame write) {
         slot = count == 0 ? write.request().key().getSlot() : slot;
         keyHashes[count++] = write.request().key().getHash();
