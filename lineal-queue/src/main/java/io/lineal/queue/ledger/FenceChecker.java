@@ -1,7 +1,6 @@
 package io.lineal.queue.ledger;
 
 import io.lineal.net.PacedLoop;
-import io.lineal.queue.journal.FenceVerdict;
 import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
@@ -10,9 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -31,20 +28,21 @@ public final class FenceChecker {
     AWAITING_VOTES
   }
 
+  /** {@code askedChecks} are those in the node's request of the last round. */
+  private record Voter(NodeLink link, List<FenceCheck> askedChecks) {}
+
   private final Network network;
   private final PacedLoop loop;
   private final Runnable cycleTask = this::handleCycleStart;
+  private final Runnable retryTask = this::retryRound;
   private final NodeLinks links;
   private final FenceCheckPacer pacer = new FenceCheckPacer();
 
   /** A callback may add and remove elements during an iteration. */
   private final List<FenceCheck> checks = new CopyOnWriteArrayList<>();
 
-  /** The ledgers that each node was asked about in {@link #lastRound}. */
-  private final Map<NodeLink, List<FenceCheck>> requests = new LinkedHashMap<>();
-
-  /** The links of {@link #checks}. A node whose vote was late moves to the end. */
-  private final List<NodeLink> preferredLinks = new ArrayList<>();
+  /** The nodes of {@link #checks}, in the order in which they are asked. */
+  private final List<Voter> voters = new ArrayList<>();
 
   private State state = State.IDLE;
   private Network.@Nullable Timer timer;
@@ -70,9 +68,9 @@ public final class FenceChecker {
     checks.add(check);
     // With the same order on every shard, a node can answer several in one wake-up.
     check.getLinks().stream()
-        .filter(link -> !preferredLinks.contains(link))
+        .filter(link -> voters.stream().noneMatch(voter -> voter.link().equals(link)))
         .sorted(Comparator.comparing(NodeLink::getNodeId))
-        .forEachOrdered(preferredLinks::add);
+        .forEachOrdered(link -> voters.add(new Voter(link, new ArrayList<>())));
     if (!ticking) {
       ticking = true;
       network.schedule(Ticks.INTERVAL, this::runTick);
@@ -99,7 +97,7 @@ public final class FenceChecker {
       startPause();
     } else if (state == State.AWAITING_VOTES && isFirstCall && pacer.isRetryAfterMaxPause()) {
       // A long round trip, or another ledger's failed ensemble, must not hold this caller back.
-      setState(state, pacer.getRemainingMaxPause(network.getNanos()), this::retryRound);
+      setState(state, pacer.getRemainingMaxPause(network.getNanos()), retryTask);
     }
     requestedRound = lastRound + 1;
     return requestedRound;
@@ -157,42 +155,49 @@ public final class FenceChecker {
       return;
     }
     lastRound++;
-    requests.clear();
+    for (Voter voter : voters) {
+      voter.askedChecks().clear();
+    }
     for (FenceCheck check : checks) {
       if (check.getAwaitedRound() <= lastRound) {
         addRequests(check, asksAllNodes);
       }
     }
-    requests.forEach((link, asked) -> link.trySend(createRequest(asked)));
+    for (Voter voter : voters) {
+      if (!voter.askedChecks().isEmpty()) {
+        voter.link().trySend(createRequest(voter.askedChecks()));
+      }
+    }
     pacer.recordRound(network.getNanos(), asksAllNodes);
-    setState(State.AWAITING_VOTES, pacer.getRetryDelay(), this::retryRound);
+    setState(State.AWAITING_VOTES, pacer.getRetryDelay(), retryTask);
   }
 
   private void addRequests(FenceCheck check, boolean asksAllNodes) {
     int memberCount = check.getLinks().size();
     int remainingCount = asksAllNodes ? memberCount : memberCount / 2 + 1;
-    for (NodeLink link : preferredLinks) {
+    for (Voter voter : voters) {
+      NodeLink link = voter.link();
       if (remainingCount > 0 && link.isVerified() && check.getLinks().contains(link)) {
-        requests.computeIfAbsent(link, _ -> new ArrayList<>()).add(check);
+        voter.askedChecks().add(check);
         remainingCount--;
       }
     }
   }
 
   private CheckFences createRequest(List<FenceCheck> asked) {
-    List<Long> ledgerIds = new ArrayList<>(asked.size());
-    asked.forEach(check -> ledgerIds.add(check.getLedgerId()));
+    long[] ledgerIds = new long[asked.size()];
+    for (int index = 0; index < ledgerIds.length; index++) {
+      ledgerIds[index] = asked.get(index).getLedgerId();
+    }
     return new CheckFences(lastRound, ledgerIds);
   }
 
+  private boolean isLate(Voter voter) {
+    return voter.askedChecks().stream().anyMatch(check -> !check.hasVoted(voter.link(), lastRound));
+  }
+
   private void retryRound() {
-    requests.forEach(
-        (link, asked) -> {
-          if (asked.stream().anyMatch(check -> !check.hasVoted(link, lastRound))
-              && preferredLinks.remove(link)) {
-            preferredLinks.add(link);
-          }
-        });
+    voters.sort(Comparator.comparing(this::isLate));
     pacer.recordRetry();
     sendRound(true);
   }
@@ -207,9 +212,10 @@ public final class FenceChecker {
 
   private void handleVerdicts(NodeLink link, FenceVerdicts reply) {
     for (FenceCheck check : checks) {
-      FenceVerdict verdict = reply.verdicts().get(check.getLedgerId());
-      if (verdict != null) {
-        check.handleVerdict(link, reply.operationId(), verdict);
+      for (int index = 0; index < reply.ledgerIds().length; index++) {
+        if (reply.ledgerIds()[index] == check.getLedgerId()) {
+          check.handleVerdict(link, reply.operationId(), reply.verdicts()[index]);
+        }
       }
     }
     long awaitedRound = getAwaitedRound();
@@ -227,7 +233,7 @@ public final class FenceChecker {
     checks.forEach(FenceCheck::handleTick);
     Set<NodeLink> usedLinks = new HashSet<>();
     checks.forEach(check -> usedLinks.addAll(check.getLinks()));
-    preferredLinks.retainAll(usedLinks);
+    voters.removeIf(voter -> !usedLinks.contains(voter.link()));
     links.handleTick(usedLinks);
     ticking = !checks.isEmpty();
     if (ticking) {

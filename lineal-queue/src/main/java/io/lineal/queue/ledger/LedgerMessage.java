@@ -73,7 +73,7 @@ public sealed interface LedgerMessage {
    * Asks which of the ledgers are fenced. The reply is a FenceVerdicts. Sent only at {@code
    * FormatLevel.CURRENT}; after it, a connection takes only further checks and pings.
    */
-  record CheckFences(long round, List<Long> ledgerIds) implements LedgerMessage {}
+  record CheckFences(long round, long[] ledgerIds) implements LedgerMessage {}
 
   /** A node's answer to a request of the operation {@code operationId}. */
   sealed interface Reply extends LedgerMessage {
@@ -96,8 +96,9 @@ public sealed interface LedgerMessage {
 
   record Tail(long operationId, EntryAddress lastEntry) implements Reply {}
 
-  /** By ledger ID. {@code operationId} is the round of the request. */
-  record FenceVerdicts(long operationId, Map<Long, FenceVerdict> verdicts) implements Reply {}
+  /** {@code operationId} is the round of the request. The two arrays have the same length. */
+  record FenceVerdicts(long operationId, long[] ledgerIds, FenceVerdict[] verdicts)
+      implements Reply {}
 
   /** The node could not read {@code entryId}, or could not fence if that is {@link #NO_ENTRY}. */
   record Failure(long operationId, long entryId, String cause) implements Reply {

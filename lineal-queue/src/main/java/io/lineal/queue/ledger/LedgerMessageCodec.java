@@ -137,17 +137,15 @@ public final class LedgerMessageCodec {
         out.writeLong(tail.lastEntry().ledgerId()).writeLong(tail.lastEntry().entryId());
       }
       case CheckFences request -> {
-        out.writeByte(CHECK_FENCES).writeLong(request.round()).writeInt(request.ledgerIds().size());
-        request.ledgerIds().forEach(out::writeLong);
+        out.writeByte(CHECK_FENCES).writeLong(request.round());
+        writeLedgerIds(out, request.ledgerIds());
       }
       case FenceVerdicts reply -> {
         out.writeByte(FENCE_VERDICTS).writeLong(reply.operationId());
-        out.writeInt(reply.verdicts().size());
-        reply
-            .verdicts()
-            .forEach(
-                (ledgerId, verdict) ->
-                    out.writeLong(ledgerId).writeByte(VERDICTS.indexOf(verdict)));
+        writeLedgerIds(out, reply.ledgerIds());
+        for (FenceVerdict verdict : reply.verdicts()) {
+          out.writeByte(VERDICTS.indexOf(verdict));
+        }
       }
       case Failure failure -> {
         out.writeByte(FAILURE).writeLong(failure.operationId()).writeLong(failure.entryId());
@@ -195,7 +193,7 @@ public final class LedgerMessageCodec {
       case TAIL_REQUEST -> new TailRequest(in.readLong(), in.readInt());
       case TAIL -> new Tail(in.readLong(), new EntryAddress(in.readLong(), in.readLong()));
       case CHECK_FENCES -> new CheckFences(in.readLong(), readLedgerIds(in));
-      case FENCE_VERDICTS -> new FenceVerdicts(in.readLong(), readVerdicts(in));
+      case FENCE_VERDICTS -> readVerdicts(in);
       default -> throw new IOException("a frame has the unknown type " + type);
     };
   }
@@ -217,20 +215,33 @@ public final class LedgerMessageCodec {
     return diskIds;
   }
 
-  private static List<Long> readLedgerIds(ByteBuf in) {
-    List<Long> ledgerIds = new ArrayList<>();
-    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
-      ledgerIds.add(in.readLong());
+  private static void writeLedgerIds(ByteBuf out, long[] ledgerIds) {
+    out.writeInt(ledgerIds.length);
+    for (long ledgerId : ledgerIds) {
+      out.writeLong(ledgerId);
+    }
+  }
+
+  private static long[] readLedgerIds(ByteBuf in) throws IOException {
+    int count = in.readInt();
+    if (count < 0 || count > in.readableBytes() / Long.BYTES) {
+      throw new IOException("a frame is too short for its " + count + " ledger IDs");
+    }
+    long[] ledgerIds = new long[count];
+    for (int index = 0; index < count; index++) {
+      ledgerIds[index] = in.readLong();
     }
     return ledgerIds;
   }
 
-  private static Map<Long, FenceVerdict> readVerdicts(ByteBuf in) {
-    Map<Long, FenceVerdict> verdicts = new HashMap<>();
-    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
-      verdicts.put(in.readLong(), VERDICTS.get(in.readByte()));
+  private static FenceVerdicts readVerdicts(ByteBuf in) throws IOException {
+    long round = in.readLong();
+    long[] ledgerIds = readLedgerIds(in);
+    FenceVerdict[] verdicts = new FenceVerdict[ledgerIds.length];
+    for (int index = 0; index < verdicts.length; index++) {
+      verdicts[index] = VERDICTS.get(in.readByte());
     }
-    return verdicts;
+    return new FenceVerdicts(round, ledgerIds, verdicts);
   }
 
   private static Hello readHello(ByteBuf in) throws IOException {

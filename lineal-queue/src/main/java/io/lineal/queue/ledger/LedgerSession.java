@@ -24,7 +24,6 @@ import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -102,11 +101,11 @@ public final class LedgerSession {
   }
 
   private FenceVerdicts checkFences(CheckFences request) {
-    Map<Long, FenceVerdict> verdicts = new HashMap<>();
-    for (long ledgerId : request.ledgerIds()) {
-      verdicts.put(ledgerId, store.checkFence(ledgerId, request.round()));
+    FenceVerdict[] verdicts = new FenceVerdict[request.ledgerIds().length];
+    for (int index = 0; index < verdicts.length; index++) {
+      verdicts[index] = store.checkFence(request.ledgerIds()[index], request.round());
     }
-    return new FenceVerdicts(request.round(), verdicts);
+    return new FenceVerdicts(request.round(), request.ledgerIds(), verdicts);
   }
 
   private void handleLogRequest(LedgerMessage message) throws IOException {

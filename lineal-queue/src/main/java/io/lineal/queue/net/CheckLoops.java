@@ -8,12 +8,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.Closeable;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The threads that answer fence checks, which must not wait for the journal's syncs.
@@ -45,23 +46,31 @@ final class CheckLoops implements Closeable {
 
   private final EventLoop unpinnedLoop = Channels.createLoop("ledger-check");
   private final Map<Integer, EventLoop> loopsByCpu = new HashMap<>();
-  private final int silenceTimeoutSeconds;
+  private final Map<Channel, CpuFollower> followers = new ConcurrentHashMap<>();
   private boolean closed;
 
-  CheckLoops(int silenceTimeoutSeconds) {
-    this.silenceTimeoutSeconds = silenceTimeoutSeconds;
+  /** Takes {@code channel} from its loop, on which none of its handlers may have a task. */
+  void adoptChannel(Channel channel) {
+    channel.config().setAllocator(allocator);
+    CpuFollower follower =
+        new CpuFollower(channel instanceof EpollSocketChannel socket && isFromThisMachine(socket));
+    channel.pipeline().addFirst(follower);
+    followers.put(channel, follower);
+    follower.moveChannel(channel, ANY_CPU);
   }
 
   /**
-   * Takes {@code channel} from its loop, on which only its {@link ReadTimeoutHandler} has tasks.
+   * Closes the channels that have had no input since the last call. Another thread calls this, so
+   * that the loops have no timer to set and no clock to read at each wake-up.
    */
-  void adoptChannel(Channel channel) {
-    channel.config().setAllocator(allocator);
-    CpuFollower follower = new CpuFollower();
-    if (channel instanceof EpollSocketChannel socket && isFromThisMachine(socket)) {
-      channel.pipeline().addFirst(follower);
-    }
-    follower.moveChannel(channel, ANY_CPU);
+  void closeSilentChannels() {
+    followers.forEach(
+        (channel, follower) -> {
+          if (!follower.hasInput.getAndSet(false)) {
+            followers.remove(channel);
+            var _ = channel.close();
+          }
+        });
   }
 
   private static boolean isFromThisMachine(EpollSocketChannel socket) {
@@ -94,15 +103,22 @@ final class CheckLoops implements Closeable {
 
   /** Moves one connection between the loops. */
   private final class CpuFollower extends ChannelInboundHandlerAdapter {
+    final AtomicBoolean hasInput = new AtomicBoolean(true);
+    private final boolean followsSender;
     private int loopCpu = ANY_CPU;
     private int sampledCpu = ANY_CPU;
     private int equalSampleCount;
     private int readCount;
     private boolean moving;
 
+    CpuFollower(boolean followsSender) {
+      this.followsSender = followsSender;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
-      if (!moving && ++readCount % READS_PER_SAMPLE == 0) {
+      hasInput.setRelease(true);
+      if (followsSender && !moving && ++readCount % READS_PER_SAMPLE == 0) {
         sampleCpu(context.channel());
       }
       context.fireChannelRead(input);
@@ -123,21 +139,12 @@ final class CheckLoops implements Closeable {
       }
     }
 
-    /** The timeout handler is replaced, because its task would stay on the old thread. */
     void moveChannel(Channel channel, int cpu) {
       moving = true;
       loopCpu = cpu;
-      channel.pipeline().remove(ReadTimeoutHandler.class);
       channel
           .deregister()
-          .addListener(_ -> getLoop(cpu).register(channel).addListener(_ -> finishMove(channel)));
-    }
-
-    private void finishMove(Channel channel) {
-      moving = false;
-      if (channel.isActive()) {
-        channel.pipeline().addFirst(new ReadTimeoutHandler(silenceTimeoutSeconds));
-      }
+          .addListener(_ -> getLoop(cpu).register(channel).addListener(_ -> moving = false));
     }
   }
 }

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +48,7 @@ public final class LedgerServer implements Closeable {
   private static final long MAX_UNSENT_BYTES = 3L * LedgerMessageCodec.MAX_FRAME_BYTES;
 
   private final EventLoop loop = Channels.createLoop("ledger-io");
-  private final CheckLoops checkLoops = new CheckLoops(SILENCE_TIMEOUT_SECONDS);
+  private final CheckLoops checkLoops = new CheckLoops();
   private final ExecutorService readPool = createPool("ledger-read-");
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
@@ -95,6 +96,12 @@ public final class LedgerServer implements Closeable {
               .formatted(address.getHostString(), address.getPort(), bound.cause()),
           bound.cause());
     }
+    var _ =
+        loop.scheduleWithFixedDelay(
+            checkLoops::closeSilentChannels,
+            SILENCE_TIMEOUT_SECONDS,
+            SILENCE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS);
   }
 
   private static ExecutorService createPool(String namePrefix) {
@@ -191,6 +198,7 @@ public final class LedgerServer implements Closeable {
       } else if (!moved && session.isReservedForChecks()) {
         moved = true;
         channel.pipeline().remove(FlushConsolidationHandler.class);
+        channel.pipeline().remove(ReadTimeoutHandler.class);
         checkLoops.adoptChannel(channel);
       }
     }

@@ -58,9 +58,9 @@ final class LedgerMessageCodecTest {
             new LedgerMessage.Fence(number, ~number),
             new LedgerMessage.Read(number, address, 1, 2, flag),
             new LedgerMessage.TailRequest(number, 1),
-            new LedgerMessage.CheckFences(number, List.of(~number, 1L)),
+            new LedgerMessage.CheckFences(number, new long[] {~number, 1}),
             new LedgerMessage.FenceVerdicts(
-                number, Map.of(~number, flag ? FenceVerdict.FENCED : FenceVerdict.UNKNOWN_LEDGER)),
+                number, new long[] {~number, 1, 2}, FenceVerdict.values()),
             new LedgerMessage.AddResult(number, ~number, LedgerMessage.AddStatus.FENCED),
             new LedgerMessage.Fenced(number, ~number),
             new LedgerMessage.Entries(number, ~number, List.of(entry, entry)),

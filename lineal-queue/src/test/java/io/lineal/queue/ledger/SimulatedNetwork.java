@@ -220,9 +220,11 @@ final class SimulatedNetwork implements Network, PacedLoop {
       cachedReply = reply;
       return switch (simulation.bug) {
         case VERDICT_COUNTS_FOR_NEXT_ROUND ->
-            new FenceVerdicts(reply.operationId() + 1, reply.verdicts());
-        case ROUND_NUMBER_REUSED -> new FenceVerdicts(lastSentRound, reply.verdicts());
-        case VERDICT_CACHED -> new FenceVerdicts(reply.operationId(), previous.verdicts());
+            new FenceVerdicts(reply.operationId() + 1, reply.ledgerIds(), reply.verdicts());
+        case ROUND_NUMBER_REUSED ->
+            new FenceVerdicts(lastSentRound, reply.ledgerIds(), reply.verdicts());
+        case VERDICT_CACHED ->
+            new FenceVerdicts(reply.operationId(), previous.ledgerIds(), previous.verdicts());
         case null, default -> reply;
       };
     }
