@@ -8,11 +8,11 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.store.memory.NativeMemory;
 import io.lineal.store.memory.PagePool;
 import io.lineal.store.memory.PagedBuffer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * The memory of the cached entries. Each size class is a dense array of cells: freeing a cell moves
@@ -48,15 +48,23 @@ final class CellHeap {
   private static final int HEADER_BYTES = 24;
   private static final int MAX_FREQUENCY = 3;
 
-  /**
-   * Loading more gains nothing: a copy is then limited by the bandwidth (journal/cache-layout.md).
-   */
-  private static final int PREFETCH_BYTES = 256;
+  /** Differs from every negative handle, whose use must fail. */
+  private static final long NO_CELL = Long.MIN_VALUE;
+
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final PagedBuffer[] buffers = new PagedBuffer[SizeClasses.COUNT];
   private final int[] cellCounts = new int[SizeClasses.COUNT];
   private final MoveListener moveListener;
   private long usedBytes;
+
+  /** The last cell that was used, with its address. One operation uses a cell about ten times. */
+  private long selectedCell = NO_CELL;
+
+  private long selectedAddress;
+
+  /** The distance from {@link #selectedAddress} to the end of its page. */
+  private int selectedContiguousBytes;
 
   /** Is told after a cell has moved. */
   @FunctionalInterface
@@ -159,10 +167,18 @@ final class CellHeap {
     }
   }
 
-  /** Loads a typical key, record header and directory. See {@link PagedBuffer#loadCacheLines}. */
+  /**
+   * Loads the four CPU cache lines that hold a typical key, record header and directory. Loading
+   * more gains nothing (journal/cache-layout.md). Java has no prefetch instruction, but the CPU
+   * overlaps independent loads. The caller must store the result, or the compiler drops them.
+   */
   int loadCellStart(long cell) {
-    return getBuffer(cell)
-        .loadCacheLines(getOffset(cell), Math.min(getCellBytes(cell), PREFETCH_BYTES));
+    long address = getHeaderAddress(cell);
+    int lastOffset = Math.min(getCellBytes(cell), selectedContiguousBytes) - 1;
+    return ALL.get(JAVA_BYTE, address)
+        + ALL.get(JAVA_BYTE, address + Math.min(CACHE_LINE_BYTES, lastOffset))
+        + ALL.get(JAVA_BYTE, address + Math.min(2 * CACHE_LINE_BYTES, lastOffset))
+        + ALL.get(JAVA_BYTE, address + Math.min(3 * CACHE_LINE_BYTES, lastOffset));
   }
 
   boolean isDirty(long cell) {
@@ -175,14 +191,17 @@ final class CellHeap {
 
   /** Compares words: a library call is slow for so few bytes. An aligned word spans no pages. */
   boolean hasKey(long cell, byte[] key, int keyLength) {
-    PagedBuffer buffer = getBuffer(cell);
-    long start = getOffset(cell);
-    if (ALL.get(JAVA_CHAR_UNALIGNED, buffer.getAddress(start) + KEY_LENGTH) != keyLength) {
+    if (getKeyLength(cell) != keyLength) {
       return false;
     }
     for (int index = 0; index < keyLength; index += Long.BYTES) {
       int count = Math.min(keyLength - index, Long.BYTES);
-      long word = ALL.get(JAVA_LONG_UNALIGNED, buffer.getAddress(start + HEADER_BYTES + index));
+      int offset = HEADER_BYTES + index;
+      long address =
+          offset < selectedContiguousBytes
+              ? selectedAddress + offset
+              : getBuffer(cell).getAddress(getOffset(cell) + offset);
+      long word = ALL.get(JAVA_LONG_UNALIGNED, address);
       if ((word ^ Bytes.getPartialLong(key, index, count)) << (Long.SIZE - Byte.SIZE * count)
           != 0) {
         return false;
@@ -198,38 +217,66 @@ final class CellHeap {
   }
 
   void readValue(long cell, int offset, byte[] target, int targetOffset, int length) {
-    getBuffer(cell).read(getValueOffset(cell, offset, length), target, targetOffset, length);
+    int start = findValueRange(cell, offset, length);
+    if (start + length < selectedContiguousBytes) {
+      NativeMemory.read(selectedAddress + start, target, targetOffset, length);
+    } else {
+      getBuffer(cell).read(getOffset(cell) + start, target, targetOffset, length);
+    }
   }
 
   void copyValue(long cell, ByteBuffer target) {
     int length = getValueLength(cell);
-    getBuffer(cell).read(getValueOffset(cell, 0, length), target, length);
+    getBuffer(cell).read(getOffset(cell) + findValueRange(cell, 0, length), target, length);
   }
 
   void writeValue(long cell, int offset, byte[] source, int sourceOffset, int length) {
-    getBuffer(cell).write(getValueOffset(cell, offset, length), source, sourceOffset, length);
+    int start = findValueRange(cell, offset, length);
+    if (start + length < selectedContiguousBytes) {
+      NativeMemory.write(selectedAddress + start, source, sourceOffset, length);
+    } else {
+      getBuffer(cell).write(getOffset(cell) + start, source, sourceOffset, length);
+    }
   }
 
   void release() {
+    selectedCell = NO_CELL;
     for (PagedBuffer buffer : buffers) {
       buffer.release();
     }
   }
 
   private void changeCellCount(int sizeClass, int delta) {
+    selectedCell = NO_CELL; // Its page may be released.
     long cellBytes = SizeClasses.getCellBytes(sizeClass);
     buffers[sizeClass].resize((cellCounts[sizeClass] + delta) * cellBytes);
     cellCounts[sizeClass] += delta;
     usedBytes += delta * cellBytes;
   }
 
-  private long getValueOffset(long cell, int offset, int length) {
-    Objects.checkFromIndexSize(offset, length, getValueLength(cell));
-    return getOffset(cell) + HEADER_BYTES + getKeyLength(cell) + offset;
+  /** Selects {@code cell}, and returns where a range of its value starts in it. */
+  private int findValueRange(long cell, int offset, int length) {
+    int valueLength = getValueLength(cell);
+    if ((offset | length) < 0 || length > valueLength - offset) {
+      throw new IndexOutOfBoundsException(
+          length + " bytes at offset " + offset + " exceed a value of " + valueLength);
+    }
+    return HEADER_BYTES + getKeyLength(cell) + offset;
   }
 
   private long getHeaderAddress(long cell) {
-    return getBuffer(cell).getAddress(getOffset(cell));
+    if (cell != selectedCell) {
+      selectCell(cell);
+    }
+    return selectedAddress;
+  }
+
+  private void selectCell(long cell) {
+    PagedBuffer buffer = getBuffer(cell);
+    long offset = getOffset(cell);
+    selectedAddress = buffer.getAddress(offset);
+    selectedContiguousBytes = buffer.getContiguousBytes(offset, Integer.MAX_VALUE);
+    selectedCell = cell;
   }
 
   private PagedBuffer getBuffer(long cell) {

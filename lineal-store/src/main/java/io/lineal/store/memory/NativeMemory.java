@@ -64,7 +64,7 @@ public final class NativeMemory {
   }
 
   /** Copies from within one huge page that {@link #allocate} has returned. */
-  static void read(long address, byte[] target, int offset, int length) {
+  public static void read(long address, byte[] target, int offset, int length) {
     VIEWS[(int) (address >>> VIEW_SHIFT)].get(
         (int) address & (VIEW_BYTES - 1), target, offset, length);
   }
@@ -76,7 +76,7 @@ public final class NativeMemory {
   }
 
   /** Like {@code read}. */
-  static void write(long address, byte[] source, int offset, int length) {
+  public static void write(long address, byte[] source, int offset, int length) {
     VIEWS[(int) (address >>> VIEW_SHIFT)].put(
         (int) address & (VIEW_BYTES - 1), source, offset, length);
   }

@@ -1,7 +1,6 @@
 package io.lineal.store.memory;
 
 import static io.lineal.store.memory.NativeMemory.ALL;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
@@ -10,8 +9,6 @@ import java.util.Arrays;
 
 /** An off-heap byte array made of pool pages, which grows and shrinks without copying. */
 public final class PagedBuffer {
-  private static final int CACHE_LINE_BYTES = 64;
-
   private final PagePool pool;
   private final int pageBytes;
   private final int pageShift;
@@ -87,21 +84,6 @@ public final class PagedBuffer {
     }
   }
 
-  /**
-   * Reads one byte of each CPU cache line of a range, up to the page's end. Java has no prefetch
-   * instruction, but the CPU overlaps independent loads. The caller must store the result, or the
-   * compiler drops them.
-   */
-  public int loadCacheLines(long offset, int length) {
-    long address = getAddress(offset);
-    long endAddress = address + getContiguousBytes(offset, length);
-    int sum = 0;
-    for (address &= -CACHE_LINE_BYTES; address < endAddress; address += CACHE_LINE_BYTES) {
-      sum += ALL.get(JAVA_BYTE, address);
-    }
-    return sum;
-  }
-
   /** Copies between two ranges that do not overlap. */
   public void copy(long sourceOffset, long targetOffset, int length) {
     for (int done = 0; done < length; ) {
@@ -113,7 +95,8 @@ public final class PagedBuffer {
     }
   }
 
-  private int getContiguousBytes(long offset, int limit) {
+  /** Returns the distance from {@code offset} to the end of its page, {@code limit} at most. */
+  public int getContiguousBytes(long offset, int limit) {
     return Math.min(limit, pageBytes - (int) (offset & (pageBytes - 1)));
   }
 }
