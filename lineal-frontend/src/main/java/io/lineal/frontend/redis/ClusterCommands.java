@@ -17,14 +17,16 @@ import java.util.stream.Stream;
  * The {@code CLUSTER} command. Every endpoint is listed as a master without replicas: a storage
  * node leads some partitions and follows others, and Redis clients allow one role for each node.
  */
-record ClusterCommands(NodeContext node, SlotMap slots, ScanCoverage coverage) {
+record ClusterCommands(
+    NodeContext node, SlotMap slots, ScanCoverage coverage, DepartingPorts departingPorts) {
   void addTo(CommandTable table) {
     table.addLocal("CLUSTER", -2, this::runSubcommand);
   }
 
   private Reply runSubcommand(Invocation call) {
-    List<Range> ranges = slots.getRanges();
-    coverage.recordTopology(ranges);
+    List<Range> partitionRanges = slots.getRanges();
+    coverage.recordTopology(partitionRanges);
+    List<Range> ranges = departingPorts.splitRanges(partitionRanges);
     return switch (call.getKeyword(1)) {
       case "SLOTS" -> array(ranges.stream().map(this::describeRange).toList());
       case "SHARDS" ->

@@ -157,6 +157,7 @@ final class RedisIdentityTest {
             /* standalone= */ true,
             records,
             new ScanCoverage(context),
+            new DepartingPorts(context),
             new LargeCommandLimit(),
             () -> 0));
   }
