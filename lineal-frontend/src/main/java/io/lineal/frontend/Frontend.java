@@ -12,7 +12,6 @@ import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.monitor.PeerClient;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
-import io.lineal.frontend.redis.DepartingPorts;
 import io.lineal.frontend.redis.LargeCommandLimit;
 import io.lineal.frontend.redis.RedisProtocol;
 import io.lineal.frontend.redis.ScanCoverage;
@@ -68,19 +67,12 @@ public final class Frontend implements AutoCloseable {
             loops.shards());
     RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
     ScanCoverage coverage = new ScanCoverage(node);
-    DepartingPorts departingPorts = new DepartingPorts(node);
     LargeCommandLimit largeCommands = new LargeCommandLimit();
     Future<?> leaderSampler =
         loops
             .http()
             .scheduleWithFixedDelay(
-                () -> {
-                  coverage.sampleLeaders();
-                  departingPorts.sampleOwners();
-                },
-                0,
-                ScanCoverage.SAMPLE_INTERVAL.toMillis(),
-                MILLISECONDS);
+                coverage::sampleLeaders, 0, ScanCoverage.SAMPLE_INTERVAL.toMillis(), MILLISECONDS);
     Frontend frontend =
         new Frontend(
             http,
@@ -104,7 +96,6 @@ public final class Frontend implements AutoCloseable {
                 /* standalone= */ false,
                 redisRecords,
                 coverage,
-                departingPorts,
                 largeCommands,
                 redis::getConnectionCount));
       }
@@ -120,7 +111,6 @@ public final class Frontend implements AutoCloseable {
                 /* standalone= */ true,
                 redisRecords,
                 coverage,
-                departingPorts,
                 largeCommands,
                 redis::getConnectionCount));
       }

@@ -17,16 +17,14 @@ import java.util.stream.Stream;
  * The {@code CLUSTER} command. Every endpoint is listed as a master without replicas: a storage
  * node leads some partitions and follows others, and Redis clients allow one role for each node.
  */
-record ClusterCommands(
-    NodeContext node, SlotMap slots, ScanCoverage coverage, DepartingPorts departingPorts) {
+record ClusterCommands(NodeContext node, SlotMap slots, ScanCoverage coverage) {
   void addTo(CommandTable table) {
     table.addLocal("CLUSTER", -2, this::runSubcommand);
   }
 
   private Reply runSubcommand(Invocation call) {
-    List<Range> partitionRanges = slots.getRanges();
-    coverage.recordTopology(partitionRanges);
-    List<Range> ranges = departingPorts.splitRanges(partitionRanges);
+    List<Range> ranges = slots.getRanges();
+    coverage.recordTopology(ranges);
     return switch (call.getKeyword(1)) {
       case "SLOTS" -> array(ranges.stream().map(this::describeRange).toList());
       case "SHARDS" ->

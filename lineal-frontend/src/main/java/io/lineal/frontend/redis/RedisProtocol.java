@@ -39,11 +39,10 @@ public final class RedisProtocol implements Listener.Protocol {
       boolean standalone,
       RecordService records,
       ScanCoverage coverage,
-      DepartingPorts departingPorts,
       LargeCommandLimit largeCommands,
       IntSupplier connectionCount) {
     view = node.view();
-    slots = new SlotMap(node, portIndex, standalone, departingPorts);
+    slots = new SlotMap(node, portIndex, standalone);
     authenticator = node.security() == null ? null : node.security().authenticator();
     this.records = records;
     this.largeCommands = largeCommands;
@@ -54,7 +53,7 @@ public final class RedisProtocol implements Listener.Protocol {
     new StringCommands(records).addTo(commands);
     new ExpiryCommands(records, node.view()::getExpiryMillis).addTo(commands);
     if (!standalone) {
-      new ClusterCommands(node, slots, coverage, departingPorts).addTo(commands);
+      new ClusterCommands(node, slots, coverage).addTo(commands);
     }
     new ConnectionCommands(connectionCount, standalone).addTo(commands);
   }

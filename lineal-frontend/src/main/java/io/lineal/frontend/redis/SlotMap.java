@@ -18,14 +18,12 @@ final class SlotMap {
   record Range(int first, int last, Endpoint owner) {}
 
   private final NodeContext node;
-  private final DepartingPorts departingPorts;
   private final Endpoint self;
   private final int partitionCount;
   private final boolean standalone;
 
   /** If {@code standalone} is true, this endpoint takes every slot. */
-  SlotMap(NodeContext node, int portIndex, boolean standalone, DepartingPorts departingPorts) {
-    this.departingPorts = departingPorts;
+  SlotMap(NodeContext node, int portIndex, boolean standalone) {
     this.standalone = standalone;
     this.node = node;
     this.self = new Endpoint(node.self(), portIndex);
@@ -77,7 +75,7 @@ final class SlotMap {
     if (node.view().getLeader(Slots.getPartition(slot, partitionCount)) == self.node().id()) {
       return null;
     }
-    Endpoint owner = self.equals(departingPorts.findPort(slot)) ? self : getOwner(slot);
+    Endpoint owner = getOwner(slot);
     return owner.node().id() == self.node().id()
         ? null
         : new Reply.Refusal("MOVED " + slot + " " + owner.getHost() + ":" + owner.getPort());

@@ -157,7 +157,6 @@ final class RedisIdentityTest {
             /* standalone= */ true,
             records,
             new ScanCoverage(context),
-            new DepartingPorts(context),
             new LargeCommandLimit(),
             () -> 0));
   }

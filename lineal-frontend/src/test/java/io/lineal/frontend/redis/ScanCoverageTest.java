@@ -15,7 +15,7 @@ final class ScanCoverageTest {
   void keepsAPartitionThatANodeHasLedDirectlyAfterItsStart() {
     NodeContext standby =
         new NodeContext(node.getClusterConfig(), node.getConfig(1), node.getSite(), node, null);
-    SlotMap slots = new SlotMap(standby, 0, /* standalone= */ false, new DepartingPorts(standby));
+    SlotMap slots = new SlotMap(standby, 0, /* standalone= */ false);
     ScanCoverage coverage = new ScanCoverage(standby);
     node.setLeader(0, 1);
     coverage.sampleLeaders();
@@ -29,7 +29,7 @@ final class ScanCoverageTest {
   void coversEveryPartitionAtANodeThatHasRestarted() {
     NodeContext standby =
         new NodeContext(node.getClusterConfig(), node.getConfig(1), node.getSite(), node, null);
-    SlotMap slots = new SlotMap(standby, 0, /* standalone= */ false, new DepartingPorts(standby));
+    SlotMap slots = new SlotMap(standby, 0, /* standalone= */ false);
     int selfId = slots.getSelf().getId();
     assertThat(new ScanCoverage(standby).getOwnerIds(slots).getFirst()).isNotEqualTo(selfId);
 
