@@ -54,6 +54,7 @@ Each bug was planted alone.
 | The lookup without allocation returns purged tombstones and placeholders | 0 | 1 |
 | It returns lost records | 0; `LostInsertScenarioTest` and `RebuildScenarioTest` fail | 0 |
 
+On real processes, `check --scenario suspended-leader` at two sites passed with 7 suspensions and 31,934 reads.
 The traps of the votes themselves (durable fences, distinct voters, changed links) are in the queue's own simulation.
 
 ## A path of its own
@@ -100,7 +101,10 @@ A confirmed read passes its shard twice, so a task that takes 1% of the time is 
 | A step of the write-back | 33, of about 0.9 ms | Steps of 32 KiB instead of 128 |
 | A tick | 0.6 | None |
 | Applying an entry | Under 0.1 | |
-| A page of a scan, during the final audit | 2.4 ms on average, and up to 11 | None. An export or a backup beside live traffic still shows in the tail |
+| A page of a scan, during the final audit | 2.4 ms on average, and up to 11 | A busy shard's pages have 192 KiB instead of 1 MiB, and their frame is sized once |
+
+With an export beside 100,000 operations/s at one site, the scans had 187 such runs in 10 s, most of them over 2 ms, and afterwards one. The export fell from 9,900 to 6,500 records/s, since it makes
+five times the round trips, and those were slow at a load average near 100 (one run each). An idle shard keeps the large pages.
 
 ## Not built: confirmed reads at standbys
 

@@ -1,6 +1,7 @@
 package io.lineal.protocol.wire;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,9 @@ import java.util.List;
  *     omits
  */
 public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) implements Frame {
+  /** The request ID, the flag, the count and the longest position. */
+  private static final int MAX_OTHER_BYTES = 32 + Limits.MAX_KEY_BYTES;
+
   public ScanPageFrame(long requestId, ScanPage page) {
     this(requestId, page, false);
   }
@@ -24,6 +28,9 @@ public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) i
 
   @Override
   public void writeBody(ByteBuf out) {
+    // Growing by doubling would allocate and copy several times.
+    out.ensureWritable(
+        page.entries().stream().mapToInt(ScanPageFrame::getEntryBytes).sum() + MAX_OTHER_BYTES);
     out.writeLongLE(requestId).writeBoolean(restricted);
     FrameEncoding.writeList(out, page.entries(), ScanPageFrame::writeEntry);
     ScanPosition next = page.next();
@@ -38,6 +45,10 @@ public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) i
     List<ScanPage.Entry> entries = FrameEncoding.readList(in, ScanPageFrame::readEntry);
     ScanPosition next = in.isReadable() ? FrameEncoding.readPosition(in) : null;
     return new ScanPageFrame(requestId, new ScanPage(entries, next), restricted);
+  }
+
+  private static int getEntryBytes(ScanPage.Entry entry) {
+    return Short.BYTES + entry.key().getBytes().length + Integer.BYTES + entry.record().length;
   }
 
   private static void writeEntry(ByteBuf out, ScanPage.Entry entry) {

@@ -49,6 +49,10 @@ public final class ReplicaRunner {
   private static final Duration LINK_CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration POSITION_RECORD_PERIOD = Duration.ofMillis(200);
   private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
+
+  /** A page is one task, which a busy shard's reads wait for (journal/read-path.md). */
+  private static final int MAX_BUSY_SCAN_PAGE_BYTES = 192 << 10;
+
   private static final int MAX_PENDING_SCAN_COUNT = 64;
 
   private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
@@ -215,7 +219,8 @@ public final class ReplicaRunner {
     Status status =
         replica.handleScan(
             scan.from(),
-            Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES),
+            Math.min(
+                scan.maxBytes(), shard.isPaced() ? MAX_BUSY_SCAN_PAGE_BYTES : MAX_SCAN_PAGE_BYTES),
             /* hidesExpired= */ !scan.digestsOnly(),
             page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)));
     if (status != Status.OK) {
