@@ -101,6 +101,8 @@ final class ChangeReporter {
     orderedKeys.continueAfter(getOrderedSequence());
     long knownSequence =
         Math.max(request.cursor().get(runtime.getSite()), reportedSequences[request.site()]);
+    // If hashes have been dropped, the asker waits for their import, but only this once.
+    orderedKeys.ensureCapacity(getOrderedSequence() - knownSequence);
     long startSequence = Math.max(knownSequence, orderedKeys.getStartSequence());
     reportedSequences[request.site()] = getOrderedSequence();
     return new ChangesReply(

@@ -234,7 +234,8 @@ final class ReadBatcher {
     }
     BatchConfirmation confirmation = null;
     if (reply.confirmed()) {
-      master.orderedKeys.addEncoded(reply.startSequence(), reply.keyHashes());
+      master.orderedKeys.addEncoded(
+          reply.startSequence(), reply.keyHashes(), getCursor().get(master.site));
       confirmation =
           new BatchConfirmation(master.site, reply.membershipHash(), reply.masterMillis());
     }

@@ -7,18 +7,19 @@ import java.util.Arrays;
 /** R7: the key hashes of one site's last mutations, by sequence. */
 final class RecentKeys {
   /** Covers the mutations of a second or more, at the rates that one shard can order. */
-  static final int CAPACITY = 8192;
+  static final int MAX_CAPACITY = 8192;
 
-  private static final int BUCKET_COUNT = 512;
+  /** A node has up to one instance per partition and site, and most see few mutations. */
+  private static final int INITIAL_CAPACITY = 128;
 
-  private final int[] hashes = new int[CAPACITY];
+  private static final int ELEMENTS_PER_BUCKET = 16;
 
-  /**
-   * By sequence, the distance to the previous mutation in the same bucket, at most the capacity.
-   */
-  private final short[] distances = new short[CAPACITY];
+  private int[] hashes = new int[INITIAL_CAPACITY];
 
-  private final long[] lastSequenceByBucket = new long[BUCKET_COUNT];
+  /** By sequence, the distance to the previous mutation in its bucket, at most MAX_CAPACITY. */
+  private short[] distances = new short[INITIAL_CAPACITY];
+
+  private long[] lastSequenceByBucket = new long[INITIAL_CAPACITY / ELEMENTS_PER_BUCKET];
   private long startSequence;
   private long lastSequence;
 
@@ -29,7 +30,7 @@ final class RecentKeys {
 
   /** Returns the sequence after which every mutation is listed, up to {@link #getLastSequence}. */
   long getStartSequence() {
-    return Math.max(startSequence, lastSequence - CAPACITY);
+    return Math.max(startSequence, lastSequence - hashes.length);
   }
 
   long getLastSequence() {
@@ -54,16 +55,36 @@ final class RecentKeys {
   /** Adds the mutation after {@link #getLastSequence}. */
   void addHash(int hash) {
     lastSequence++;
-    int bucket = Math.floorMod(hash, BUCKET_COUNT);
-    int index = Math.floorMod(lastSequence, CAPACITY);
+    int bucket = getBucket(hash);
+    int index = getIndex(lastSequence);
     hashes[index] = hash;
-    distances[index] = (short) Math.min(lastSequence - lastSequenceByBucket[bucket], CAPACITY);
+    distances[index] = (short) Math.min(lastSequence - lastSequenceByBucket[bucket], MAX_CAPACITY);
     lastSequenceByBucket[bucket] = lastSequence;
   }
 
-  /** Adds the result of another instance's {@link #encodeAfter}. */
-  void addEncoded(long afterSequence, byte[] encoded) {
+  /** Grows, as far as it may, to hold {@code mutationCount} mutations. */
+  void ensureCapacity(long mutationCount) {
+    if (mutationCount <= hashes.length || hashes.length == MAX_CAPACITY) {
+      return;
+    }
+    long keptSequence = getStartSequence();
+    byte[] kept = encodeAfter(keptSequence);
+    int capacity = (int) Math.min(2 * Long.highestOneBit(mutationCount), MAX_CAPACITY);
+    hashes = new int[capacity];
+    distances = new short[capacity];
+    lastSequenceByBucket = new long[capacity / ELEMENTS_PER_BUCKET];
+    restartAfter(keptSequence);
+    addEncoded(keptSequence, kept, lastSequence);
+  }
+
+  /**
+   * Adds the result of another instance's {@link #encodeAfter}, and grows to keep the mutations
+   * after {@code coveredSequence}.
+   */
+  void addEncoded(long afterSequence, byte[] encoded, long coveredSequence) {
     continueAfter(afterSequence);
+    ensureCapacity(
+        lastSequence + encoded.length / Integer.BYTES - Math.max(coveredSequence, startSequence));
     for (ByteBuffer input = ByteBuffer.wrap(encoded); input.hasRemaining(); ) {
       addHash(input.getInt());
     }
@@ -73,7 +94,7 @@ final class RecentKeys {
   byte[] encodeAfter(long afterSequence) {
     ByteBuffer output = ByteBuffer.allocate((int) (lastSequence - afterSequence) * Integer.BYTES);
     for (long sequence = afterSequence + 1; sequence <= lastSequence; sequence++) {
-      output.putInt(hashes[Math.floorMod(sequence, CAPACITY)]);
+      output.putInt(hashes[getIndex(sequence)]);
     }
     return output.array();
   }
@@ -84,10 +105,18 @@ final class RecentKeys {
    */
   long findLastChange(int hash, long coveredSequence) {
     long floor = Math.max(coveredSequence, getStartSequence());
-    long sequence = lastSequenceByBucket[Math.floorMod(hash, BUCKET_COUNT)];
-    while (sequence > floor && hashes[Math.floorMod(sequence, CAPACITY)] != hash) {
-      sequence -= distances[Math.floorMod(sequence, CAPACITY)];
+    long sequence = lastSequenceByBucket[getBucket(hash)];
+    while (sequence > floor && hashes[getIndex(sequence)] != hash) {
+      sequence -= distances[getIndex(sequence)];
     }
     return Math.max(sequence, floor);
+  }
+
+  private int getIndex(long sequence) {
+    return (int) sequence & (hashes.length - 1);
+  }
+
+  private int getBucket(int hash) {
+    return hash & (lastSequenceByBucket.length - 1);
   }
 }

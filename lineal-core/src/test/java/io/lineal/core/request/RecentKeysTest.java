@@ -23,19 +23,25 @@ class RecentKeysTest {
         master.continueAfter(hashes.size());
       }
       int sentCount = hashes.size();
-      for (int count = random.nextInt(1000); count > 0; count--) {
+      int newCount = random.nextInt(10 + 4 * step);
+      master.ensureCapacity(newCount);
+      for (int count = newCount; count > 0; count--) {
         hashes.add(random.nextInt(keyCount) - keyCount / 2);
         master.addHash(hashes.getLast());
       }
       if (random.nextInt(40) == 0) {
         continue;
       }
-      copy.addEncoded(sentCount, master.encodeAfter(sentCount));
+      long neededSequence =
+          copy.getLastSequence() == sentCount
+              ? Math.max(copy.getStartSequence(), sentCount - 20L * step)
+              : sentCount;
+      copy.addEncoded(sentCount, master.encodeAfter(sentCount), neededSequence);
 
-      assertThat(copy.getStartSequence()).isLessThanOrEqualTo(sentCount);
+      assertThat(copy.getStartSequence()).isLessThanOrEqualTo(neededSequence);
       for (int count = 0; count < 10; count++) {
         int hash = random.nextInt(keyCount) - keyCount / 2;
-        long covered = Math.max(hashes.size() - random.nextInt(2 * RecentKeys.CAPACITY), 0);
+        long covered = Math.max(hashes.size() - random.nextInt(2 * RecentKeys.MAX_CAPACITY), 0);
         long floor = Math.max(covered, copy.getStartSequence());
         assertThat(copy.findLastChange(hash, covered))
             .isEqualTo(Math.max(hashes.lastIndexOf(hash) + 1, floor));

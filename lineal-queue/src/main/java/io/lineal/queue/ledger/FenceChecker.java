@@ -4,6 +4,8 @@ import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage.CheckFences;
 import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,8 @@ public final class FenceChecker {
   /** A callback may add and remove elements during an iteration. */
   private final List<FenceCheck> checks = new CopyOnWriteArrayList<>();
 
+  private final LongObjectMap<FenceCheck> checksByLedgerId = new LongObjectHashMap<>();
+
   /** The nodes of {@link #checks}, in the order in which they are asked. */
   private final List<Voter> voters = new ArrayList<>();
 
@@ -61,11 +65,15 @@ public final class FenceChecker {
     links = new NodeLinks(network, createHello, new LinkListener());
   }
 
-  /** {@code onFailure} runs if a node has fenced the ledger, or no majority votes in time. */
+  /**
+   * A ledger has one check at most. {@code onFailure} runs if a node has fenced the ledger, or no
+   * majority votes in time.
+   */
   public FenceCheck createCheck(
       long ledgerId, List<String> ensemble, Consumer<IOException> onFailure) {
     FenceCheck check = new FenceCheck(this, ledgerId, links.getLinks(ensemble), onFailure);
     checks.add(check);
+    checksByLedgerId.put(ledgerId, check);
     // With the same order on every shard, a node can answer several in one wake-up.
     check.getLinks().stream()
         .filter(link -> voters.stream().noneMatch(voter -> voter.link().equals(link)))
@@ -85,7 +93,9 @@ public final class FenceChecker {
   }
 
   void removeCheck(FenceCheck check) {
-    checks.remove(check);
+    if (checks.remove(check)) {
+      checksByLedgerId.remove(check.getLedgerId());
+    }
   }
 
   /** Returns the number of a round that has not been sent yet, and will be. */
@@ -211,11 +221,10 @@ public final class FenceChecker {
   }
 
   private void handleVerdicts(NodeLink link, FenceVerdicts reply) {
-    for (FenceCheck check : checks) {
-      for (int index = 0; index < reply.ledgerIds().length; index++) {
-        if (reply.ledgerIds()[index] == check.getLedgerId()) {
-          check.handleVerdict(link, reply.operationId(), reply.verdicts()[index]);
-        }
+    for (int index = 0; index < reply.ledgerIds().length; index++) {
+      FenceCheck check = checksByLedgerId.get(reply.ledgerIds()[index]);
+      if (check != null) {
+        check.handleVerdict(link, reply.operationId(), reply.verdicts()[index]);
       }
     }
     long awaitedRound = getAwaitedRound();
