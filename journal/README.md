@@ -14,6 +14,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Contended keys](contended-keys.md)
 - [Prefixes that name their insert site](insert-prefixes.md)
 - [The level of a read that names none](read-defaults.md)
+- [Confirming remote reads in batches](default-reads.md)
 - [Expiry of records](expiry.md)
 - [Purging tombstones](tombstone-purge.md)
 - [Returning the space and the bytes of purged keys](erasure.md)
@@ -54,6 +55,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [The choice of queue](queue-choice.md)
 - [The queue's own quorum protocol](queue-protocol.md)
+- [The queue's side of the fence check](fence-check.md)
 - [Queue nodes with empty or old disks](queue-old-disks.md)
 - [One queue node with two disks](queue-disk-registration.md)
 - [The first start of a site with many queue nodes](queue-first-start.md)
