@@ -3,11 +3,9 @@ package io.lineal.core.log;
 import java.time.Duration;
 
 /**
- * The time for which a leader fills its next entry. A pause is useful only if further changes
- * arrive during it (journal/many-connections.md, journal/closed-loops.md).
- *
- * <p>A pause of the whole interval ends at the site's phase, so that a queue node syncs once for
- * several leaders.
+ * The time for which one leader fills its next entry. A pause is useful only if further changes
+ * arrive during it (journal/many-connections.md), for this partition or, as the {@link ShardPacer}
+ * knows, for the others of its shard.
  */
 final class AppendPause {
   private static final long NANOS_PER_ITEM = Duration.ofMillis(1).toNanos() * 2 / 3;
@@ -18,67 +16,86 @@ final class AppendPause {
    */
   private static final int SPREAD_FACTOR = 4;
 
+  /** Adds at most this to the replication lag, whose limit is 100 ms. */
+  private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  private final ShardPacer pacer;
   private final long intervalNanos;
-  private final ClosedLoopDetector detector;
   private long lastSealNanos;
-  private long phaseNanos;
   private long spreadPauseNanos;
   private long pauseNanos;
   private long firstRequestNanos;
   private long lastRequestNanos;
-  private int requestCount;
+  private boolean hasRequest;
 
-  AppendPause(Duration appendInterval, long nowNanos) {
-    this.intervalNanos = appendInterval.toNanos();
-    this.detector = new ClosedLoopDetector(intervalNanos, nowNanos);
+  /** Since when the open entry has had an item, or one that is awaited. */
+  private long openNanos;
+
+  private boolean isOpen;
+  private boolean wasAwaited;
+
+  AppendPause(ShardPacer pacer, long nowNanos) {
+    this.pacer = pacer;
+    this.intervalNanos = pacer.getIntervalNanos();
     this.lastSealNanos = nowNanos;
-    this.lastRequestNanos = nowNanos;
-  }
-
-  long getLastSealNanos() {
-    return lastSealNanos;
   }
 
   /** Records that a request awaits the open entry. */
   void recordRequest(long nowNanos) {
-    if (requestCount++ == 0) {
+    if (!hasRequest) {
+      hasRequest = true;
       firstRequestNanos = nowNanos;
     }
     lastRequestNanos = nowNanos;
+    pacer.recordRequest(nowNanos);
   }
 
-  /**
-   * Computes the pause that follows an entry of {@code itemCount} changes and barriers.
-   *
-   * @param sitePhaseNanos a time, on the clock of {@code nowNanos}, from which all leaders of the
-   *     site count their intervals
-   */
-  void recordSeal(int itemCount, long nowNanos, long sitePhaseNanos) {
-    detector.recordEntry(itemCount, requestCount, nowNanos, nowNanos - lastRequestNanos);
-    long spreadNanos = requestCount > 0 ? lastRequestNanos - firstRequestNanos : 0;
+  /** Computes the pause that follows an entry of {@code itemCount} changes and barriers. */
+  void recordSeal(int itemCount, long nowNanos) {
+    pacer.recordSeal(itemCount, nowNanos);
+    long spreadNanos = hasRequest ? lastRequestNanos - firstRequestNanos : 0;
     // The excess over the interval keeps the pause through entries that are sparse by chance.
     spreadPauseNanos =
         Math.clamp(SPREAD_FACTOR * spreadNanos, spreadPauseNanos * 3 / 4, 2 * intervalNanos);
     long openLoopNanos = Math.max((itemCount - 1) * NANOS_PER_ITEM, spreadPauseNanos);
-    pauseNanos = detector.isClosedLoop() ? 0 : Math.min(openLoopNanos, intervalNanos);
+    pauseNanos = pacer.isClosedLoop() ? 0 : Math.min(openLoopNanos, intervalNanos);
     lastSealNanos = nowNanos;
-    phaseNanos = sitePhaseNanos;
-    requestCount = 0;
+    hasRequest = false;
+    isOpen = false;
   }
 
-  /** Returns when the open entry should be sealed, unless a commit is awaited and comes earlier. */
-  long computeDueNanos(long nowNanos, boolean hasUncommittedEntry) {
+  /**
+   * Returns when the open entry should be sealed, unless a commit is awaited and comes earlier.
+   * Unless {@code isAwaited}, the wait is extended to {@code IMPORT_INTERVAL_NANOS}, but only once
+   * the usual one has passed, so that a busy leader sets one timer per entry.
+   */
+  long computeDueNanos(long nowNanos, boolean hasUncommittedEntry, boolean isAwaited) {
+    if (!isOpen || isAwaited != wasAwaited) {
+      isOpen = true;
+      wasAwaited = isAwaited;
+      openNanos = nowNanos;
+    }
+    long dueNanos = computeUsualDueNanos(nowNanos, hasUncommittedEntry);
+    if (!isAwaited && nowNanos - dueNanos >= 0) {
+      dueNanos = lastSealNanos + IMPORT_INTERVAL_NANOS;
+    }
+    if (intervalNanos == 0 || !pacer.isPacing(nowNanos)) {
+      return dueNanos;
+    }
+    long earliestNanos = openNanos + intervalNanos - 1;
+    return pacer.roundDown(dueNanos - earliestNanos > 0 ? dueNanos : earliestNanos);
+  }
+
+  private long computeUsualDueNanos(long nowNanos, boolean hasUncommittedEntry) {
     if (intervalNanos == 0) {
       return lastSealNanos;
     }
-    long holdNanos = detector.computeHoldNanos(nowNanos, phaseNanos);
+    long holdNanos = pacer.computeHoldNanos(nowNanos, openNanos);
     if (holdNanos > 0) {
       return nowNanos + holdNanos;
     }
-    if (!hasUncommittedEntry && pauseNanos < intervalNanos) {
-      return lastSealNanos + pauseNanos;
-    }
-    long latestNanos = lastSealNanos + intervalNanos * 3 / 2;
-    return latestNanos - Math.floorMod(latestNanos - phaseNanos, intervalNanos);
+    return !hasUncommittedEntry && pauseNanos < intervalNanos
+        ? lastSealNanos + pauseNanos
+        : pacer.roundDown(lastSealNanos + intervalNanos * 3 / 2);
   }
 }

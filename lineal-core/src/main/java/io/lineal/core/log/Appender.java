@@ -413,6 +413,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     long waitNanos = runtime.getNanos() - pending.committedNanos;
     budget.releaseEntry(pending.waiters.writeBytes, pending.waiters.importBytes, waitNanos);
     partition.state().getHistory().setLatestOwnRun(pending.ownMutations);
+    policy.recordAnswers();
     pending.waiters.applyCallbacks.forEach(Runnable::run);
     listener.onApplied(waitNanos);
     partition.state().getHistory().setLatestOwnRun(ChangeRun.EMPTY);

@@ -2,7 +2,6 @@ package io.lineal.core.log;
 
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.partition.ReplicaRuntime;
-import java.time.Duration;
 
 /**
  * Decides when the {@link Appender}'s open entry ends, and how many entries may be uncommitted.
@@ -17,18 +16,22 @@ final class BatchPolicy {
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
   private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
 
-  /** Adds at most this to the replication lag, whose limit is 100 ms. */
-  private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-
   /** From this size on, an entry's fixed cost is small, and a backlog must not be slowed. */
   private static final int MAX_POSTPONED_IMPORT_BYTES = 32 << 10;
 
   private final ReplicaRuntime runtime;
+  private final ShardPacer pacer;
   private final AppendPause pause;
 
   BatchPolicy(ReplicaRuntime runtime) {
     this.runtime = runtime;
-    this.pause = new AppendPause(runtime.settings().appendInterval(), runtime.getNanos());
+    long intervalNanos = runtime.settings().appendInterval().toNanos();
+    this.pacer =
+        runtime
+            .scheduler()
+            .getShared(ShardPacer.class, () -> new ShardPacer(intervalNanos, runtime.getNanos()));
+    this.pause = new AppendPause(pacer, runtime.getNanos());
+    updatePhase();
   }
 
   static boolean isEntryFull(int entryBytes) {
@@ -48,26 +51,25 @@ final class BatchPolicy {
     pause.recordRequest(runtime.getNanos());
   }
 
-  /** Sites that share a machine take turns within the interval. */
   void recordSeal(int itemCount) {
-    ReplicaSettings settings = runtime.settings();
-    long nowNanos = runtime.getNanos();
-    long siteOffsetNanos =
-        settings.appendInterval().toNanos() * settings.site() / settings.configuredSites().size();
-    pause.recordSeal(
-        itemCount, nowNanos, nowNanos - runtime.scheduler().getPhaseNanos() + siteOffsetNanos);
+    pause.recordSeal(itemCount, runtime.getNanos());
+    updatePhase();
   }
 
-  /**
-   * Returns when the open entry should be sealed. Unless {@code isAwaited}, the wait is extended to
-   * {@code IMPORT_INTERVAL_NANOS}, but only once the usual one has passed, so that a busy leader
-   * sets one timer per entry.
-   */
+  void recordAnswers() {
+    pacer.recordAnswers();
+  }
+
+  /** Returns when the open entry should be sealed. */
   long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
-    long nowNanos = runtime.getNanos();
-    long dueNanos = pause.computeDueNanos(nowNanos, hasUncommittedEntry);
-    return isAwaited || nowNanos - dueNanos < 0
-        ? dueNanos
-        : pause.getLastSealNanos() + IMPORT_INTERVAL_NANOS;
+    return pause.computeDueNanos(runtime.getNanos(), hasUncommittedEntry, isAwaited);
+  }
+
+  /** Sites that share a machine take turns within the interval. */
+  private void updatePhase() {
+    ReplicaSettings settings = runtime.settings();
+    long siteOffsetNanos =
+        pacer.getIntervalNanos() * settings.site() / settings.configuredSites().size();
+    pacer.updatePhase(runtime.getNanos() - runtime.scheduler().getPhaseNanos() + siteOffsetNanos);
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.core.spi;
 
 import io.lineal.protocol.DeadlineClock;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The clock and the task queue of the thread that owns a partition replica. */
 public interface Scheduler extends Executor {
@@ -47,6 +48,14 @@ public interface Scheduler extends Executor {
    */
   default long getPhaseNanos() {
     return getNanos();
+  }
+
+  /**
+   * Returns the instance of {@code type} that all replicas of this thread share, which {@code
+   * factory} creates for the first. Only for the owner thread.
+   */
+  default <T> T getShared(Class<T> type, Supplier<T> factory) {
+    return factory.get();
   }
 
   /** Runs {@code task} after the input that has already arrived, which lets work form batches. */

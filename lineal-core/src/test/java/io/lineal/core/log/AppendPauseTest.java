@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +22,7 @@ final class AppendPauseTest {
 
   @Test
   void loneWriterNeverWaits() {
-    Site site = new Site(/* partitionCount= */ 4, INTERVAL);
+    Site site = new Site(/* partitionCount= */ 4, /* shardCount= */ 2, INTERVAL);
     site.addWriters(1);
 
     site.run(10 * SECOND);
@@ -30,9 +31,22 @@ final class AppendPauseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 1", "48, 1", "8, 2", "16, 4", "48, 4", "48, 16", "500, 4"})
-  void closedLoopNearlyReachesItsRateWithoutPauses(int writerCount, int partitionCount) {
-    Site site = new Site(partitionCount, INTERVAL);
+  @CsvSource({
+    "4, 1, 1",
+    "48, 1, 1",
+    "8, 2, 2",
+    "16, 4, 4",
+    "48, 4, 4",
+    "48, 16, 16",
+    "500, 4, 4",
+    "2, 64, 1",
+    "8, 64, 4",
+    "48, 64, 4",
+    "48, 64, 32"
+  })
+  void closedLoopNearlyReachesItsRateWithoutPauses(
+      int writerCount, int partitionCount, int shardCount) {
+    Site site = new Site(partitionCount, shardCount, INTERVAL);
     Site siteWithoutPauses = new Site(partitionCount, Duration.ZERO);
 
     for (Site each : List.of(site, siteWithoutPauses)) {
@@ -52,7 +66,20 @@ final class AppendPauseTest {
 
     site.run(100 * SECOND);
 
-    assertThat(site.entryCount).isLessThan(100 * 128);
+    assertThat(site.entryCount).isBetween(100 * 123L, 100 * 128L);
+  }
+
+  @Test
+  void partitionsOfABusyShardAppendTogether() {
+    Site site = new Site(/* partitionCount= */ 128, /* shardCount= */ 1, INTERVAL);
+    site.requestsPerSecond = 1500;
+    site.run(SECOND);
+    site.maxWaitNanos = 0;
+
+    site.run(10 * SECOND);
+
+    assertThat(site.syncCount).isLessThan(10 * 128);
+    assertThat(site.maxWaitNanos).isLessThanOrEqualTo(INTERVAL.toNanos());
   }
 
   @Test
@@ -97,14 +124,16 @@ final class AppendPauseTest {
   }
 
   private static final class Leader {
+    private final ShardPacer pacer;
     private final AppendPause pause;
     private int openCount;
     private int openWriterCount;
     private long openNanos;
     private long commitNanos;
 
-    private Leader(Duration interval) {
-      pause = new AppendPause(interval, 0);
+    private Leader(ShardPacer pacer) {
+      this.pacer = pacer;
+      pause = new AppendPause(pacer, 0);
     }
   }
 
@@ -119,10 +148,21 @@ final class AppendPauseTest {
     private long nowNanos;
     private long requestCount;
     private long entryCount;
+    private long syncCount;
+    private long lastSealNanos;
     private long maxWaitNanos;
 
     private Site(int partitionCount, Duration interval) {
-      leaders = Stream.generate(() -> new Leader(interval)).limit(partitionCount).toList();
+      this(partitionCount, /* shardCount= */ partitionCount, interval);
+    }
+
+    private Site(int partitionCount, int shardCount, Duration interval) {
+      List<ShardPacer> pacers =
+          Stream.generate(() -> new ShardPacer(interval.toNanos(), 0)).limit(shardCount).toList();
+      leaders =
+          IntStream.range(0, partitionCount)
+              .mapToObj(partition -> new Leader(pacers.get(partition % shardCount)))
+              .toList();
     }
 
     /** Each writer sends its next request within 0.5 ms after the commit of its last. */
@@ -136,6 +176,7 @@ final class AppendPauseTest {
     private void run(long durationNanos) {
       requestCount = 0;
       entryCount = 0;
+      syncCount = 0;
       for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; nowNanos += STEP_NANOS) {
         while (!writerArrivals.isEmpty() && writerArrivals.element() <= nowNanos) {
           writerArrivals.remove();
@@ -173,16 +214,23 @@ final class AppendPauseTest {
     }
 
     private void sealIfDue(Leader leader) {
+      if (nowNanos == leader.commitNanos) {
+        leader.pacer.recordAnswers();
+      }
       if (leader.openCount == 0
-          || nowNanos < leader.pause.computeDueNanos(nowNanos, nowNanos < leader.commitNanos)
+          || nowNanos
+              < leader.pause.computeDueNanos(
+                  nowNanos, nowNanos < leader.commitNanos, /* isAwaited= */ true)
           || nowNanos < leader.commitNanos) {
         return;
       }
-      leader.pause.recordSeal(leader.openCount, nowNanos, /* sitePhaseNanos= */ 0);
+      leader.pause.recordSeal(leader.openCount, nowNanos);
       leader.commitNanos = nowNanos + MILLISECOND;
       maxWaitNanos = Math.max(maxWaitNanos, nowNanos - leader.openNanos);
       requestCount += leader.openCount;
       entryCount++;
+      syncCount += nowNanos == lastSealNanos ? 0 : 1;
+      lastSealNanos = nowNanos;
       addWriters(leader.openWriterCount);
       leader.openCount = 0;
       leader.openWriterCount = 0;

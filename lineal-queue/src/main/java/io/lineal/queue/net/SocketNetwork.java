@@ -8,6 +8,7 @@ import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
 import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
@@ -98,7 +99,9 @@ public final class SocketNetwork implements Network {
       implements Connection {
     private final Target target;
     private final Listener listener;
+    private final Runnable flushTask = this::flushEntries;
     private @Nullable Channel channel;
+    private boolean isFlushScheduled;
     private boolean closed;
 
     SocketConnection(Target target, Listener listener) {
@@ -188,7 +191,22 @@ public final class SocketNetwork implements Network {
 
     @Override
     public void send(LedgerMessage message) {
-      MessageSender.sendMessage(requireNonNull(channel), tls != null, message);
+      Channel open = requireNonNull(channel);
+      if (!(message instanceof LedgerMessage.Add)) {
+        MessageSender.sendMessage(open, tls != null, message);
+        return;
+      }
+      // A shard's leaders append together, so one system call sends all their entries.
+      var _ = open.write(LedgerMessageCodec.encode(message, open.alloc()), open.voidPromise());
+      if (!isFlushScheduled) {
+        isFlushScheduled = true;
+        loop.execute(flushTask);
+      }
+    }
+
+    private void flushEntries() {
+      isFlushScheduled = false;
+      requireNonNull(channel).flush();
     }
 
     @Override

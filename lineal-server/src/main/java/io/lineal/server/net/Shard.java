@@ -10,8 +10,11 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * One event loop thread. Each pass reads the sockets, runs Netty's tasks, runs the deferred tasks,
@@ -30,6 +33,7 @@ public final class Shard extends SingleThreadIoEventLoop
 
   private final Deque<Runnable> cycleTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> delayedOutputs = new ArrayDeque<>();
+  private final Map<Class<?>, Object> sharedObjects = new HashMap<>();
   private final PacingPolicy policy;
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
@@ -77,6 +81,11 @@ public final class Shard extends SingleThreadIoEventLoop
     } else {
       executeUnlessShutDown(task);
     }
+  }
+
+  /** Returns this thread's instance of {@code type}. Only for this thread. */
+  public <T> T getShared(Class<T> type, Supplier<T> factory) {
+    return type.cast(sharedObjects.computeIfAbsent(type, _ -> factory.get()));
   }
 
   /** Runs {@code task} when this thread has spare time. Only for this thread. */

@@ -3,6 +3,7 @@ package io.lineal.server.replica;
 import io.lineal.server.net.Shard;
 import io.lineal.store.SystemScheduler;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The scheduler of one run of a replica. It reports a task that throws (X5), and drops every task
@@ -29,6 +30,11 @@ final class ReplicaScheduler implements SystemScheduler {
   @Override
   public boolean isWallClockAwaitingSync() {
     return clockSynchronization.isAwaitingSync();
+  }
+
+  @Override
+  public <T> T getShared(Class<T> type, Supplier<T> factory) {
+    return shard.getShared(type, factory);
   }
 
   @Override
