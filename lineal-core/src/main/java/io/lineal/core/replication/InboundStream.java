@@ -195,6 +195,9 @@ final class InboundStream {
       if (mutations.peek().offset() == 0
           && run.changes().length <= maxBytes
           && isReadyForAll(run, lastSequence)) {
+        if (importedBytes + run.changes().length > maxBytes) {
+          break; // The next turn takes it whole.
+        }
         commitLog.addImports(run);
         importedBytes += run.changes().length;
         batches.removeFirst();
