@@ -70,6 +70,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The cost of an index lookup](index-directory.md)
 - [Checkpoints](checkpoints.md)
 - [Overlapping checkpoints](overlapping-checkpoints.md)
+- [Writing back deltas](delta-write-back.md)
+- [The store's CPU time and fixed costs](store-costs.md)
 - [Four times more data than memory](beyond-memory.md)
 - [An index that outgrows the cache](oversized-index.md)
 - [The seconds after the hot set shifts](hot-set-shift.md)

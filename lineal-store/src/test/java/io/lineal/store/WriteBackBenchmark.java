@@ -13,6 +13,7 @@ import io.lineal.store.log.Segment;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,6 +39,7 @@ final class WriteBackBenchmark {
   private static final int BATCH_SIZE = 32;
   private static final int HOT_SET_SECONDS = 60;
   private static final Duration REPLAYED_BATCH_DURATION = Duration.ofNanos(100_000);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final double FLUSH_INTERVALS = 3.85;
 
   private final PagePool pool = new PagePool();
@@ -239,6 +241,6 @@ final class WriteBackBenchmark {
   }
 
   private static long getCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 }

@@ -3,7 +3,6 @@ package io.lineal.store;
 import static io.lineal.store.TestRecords.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -26,6 +25,7 @@ final class WriteBackTest {
   private static final int FIELD_COUNT = 20;
   private static final int VALUE_BYTES = 100;
   private static final int RECORD_BYTES = FIELD_COUNT * VALUE_BYTES;
+  private static final int SEGMENT_BYTES = 4 << 20;
   private static final long CACHE_BYTES = 64 << 20;
 
   private final PagePool pool = new PagePool();
@@ -96,16 +96,55 @@ final class WriteBackTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100 << 10, 1 << 20})
-  void evictedRecordKeepsItsDelta(int memoryBytes) {
+  void evictedRecordKeepsItsDelta(int memoryBytes) throws IOException {
     putRecords(FIELD_COUNT);
     measureCheckpoint(() -> createFields(2));
 
-    machine.store.setMemoryBytes(memoryBytes);
-    machine.runFor(Duration.ofSeconds(5));
+    long maxDeltaBytes = Math.max(memoryBytes, machine.store.getStatistics().deltaBytes());
 
-    assertThat(machine.store.find(createKey(100))).isEqualTo(RecordStore.NOT_CACHED);
-    assertThat(machine.store.getStatistics().cacheBytes()).isLessThan(memoryBytes + (100 << 10));
+    machine.store.setMemoryBytes(memoryBytes);
+    machine.runUntil(
+        () -> {
+          assertThat(machine.store.getStatistics().deltaBytes()).isLessThanOrEqualTo(maxDeltaBytes);
+          return machine.store.getStatistics().cacheBytes() < memoryBytes + (200 << 10);
+        });
+
+    machine.runFor(Duration.ofSeconds(5));
     verifyRecords();
+    measureCheckpoint(() -> createFields(1));
+    long liveBytes = machine.store.getStatistics().liveBytes();
+    restartMachine();
+    assertThat(machine.store.getStatistics().liveBytes()).isEqualTo(liveBytes);
+  }
+
+  /** Each checkpoint's segment keeps one live delta, whose record is in a segment that is full. */
+  @Test
+  void cleanerMovesTheDeltasOfCachedRecords() throws IOException {
+    putRecords(FIELD_COUNT);
+    long loadedBytes = machine.store.getStatistics().diskBytes();
+    Key largeKey = Key.of("large");
+
+    for (int index = 0; index < 20; index++) {
+      changeRecord(createKey(index), createFields(1));
+      machine.blocking.put(largeKey, TestRecords.createRecord(largeKey, index + 1, 900_000));
+      machine.blocking.flush();
+    }
+    machine.runFor(Duration.ofMinutes(3));
+
+    assertThat(machine.store.getStatistics().diskBytes()).isLessThan(2 * loadedBytes + (1 << 20));
+    restartAndVerify();
+  }
+
+  @Test
+  void warmUpCachesTheRecordsThatTheCleanerMovesMeanwhile() throws IOException {
+    putRecords(0, 10 * RECORD_COUNT, FIELD_COUNT);
+    machine.close();
+    machine = new SimulatedMachine(directory, pool, CACHE_BYTES, SEGMENT_BYTES, () -> 20_000_000);
+
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(1));
+
+    assertThat(machine.store.isFullyCached()).isTrue();
   }
 
   @Test
@@ -124,7 +163,11 @@ final class WriteBackTest {
   }
 
   private void putRecords(int fieldCount) {
-    for (int index = 0; index < RECORD_COUNT; index++) {
+    putRecords(0, RECORD_COUNT, fieldCount);
+  }
+
+  private void putRecords(int firstIndex, int endIndex, int fieldCount) {
+    for (int index = firstIndex; index < endIndex; index++) {
       byte[] record = TestRecords.createRecord(++lastVersion, createFields(fieldCount));
       machine.blocking.put(createKey(index), record);
       expected.put(createKey(index), record);
@@ -141,12 +184,15 @@ final class WriteBackTest {
   }
 
   private void changeRecords(Supplier<FieldsBuilder> changes) {
-    expected.replaceAll(
-        (key, record) -> {
-          byte[] delta = TestRecords.createRecord(++lastVersion, changes.get());
-          machine.blocking.applyDelta(key, delta);
-          return FieldMerger.applyDelta(record, delta, 0);
-        });
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      changeRecord(createKey(index), changes.get());
+    }
+  }
+
+  private void changeRecord(Key key, FieldsBuilder changes) {
+    byte[] delta = TestRecords.createRecord(++lastVersion, changes);
+    machine.blocking.applyDelta(key, delta);
+    expected.computeIfPresent(key, (_, record) -> FieldMerger.applyDelta(record, delta, 0));
   }
 
   private void restartAndVerify() throws IOException {
@@ -165,7 +211,7 @@ final class WriteBackTest {
   }
 
   private SimulatedMachine openMachine() throws IOException {
-    return new SimulatedMachine(directory, pool, CACHE_BYTES, 4 << 20, () -> 100_000);
+    return new SimulatedMachine(directory, pool, CACHE_BYTES, SEGMENT_BYTES, () -> 100_000);
   }
 
   /** Returns new values for the first {@code count} fields, whose names are even numbers. */

@@ -169,7 +169,7 @@ final class CellHeap {
 
   /**
    * Loads the four CPU cache lines that hold a typical key, record header and directory. Loading
-   * more gains nothing (journal/cache-layout.md). Java has no prefetch instruction, but the CPU
+   * more gains nothing (journal/store-costs.md). Java has no prefetch instruction, but the CPU
    * overlaps independent loads. The caller must store the result, or the compiler drops them.
    */
   int loadCellStart(long cell) {

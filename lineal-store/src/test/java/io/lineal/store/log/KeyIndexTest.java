@@ -138,6 +138,29 @@ final class KeyIndexTest {
     assertThat(index.getUsedBytes()).isLessThan(2 * fullBytes / keptInterval);
   }
 
+  /** Its arrays have 8 elements, so a foreign slot shares one with a slot of the index. */
+  @Test
+  void indexOfFewSlotsIgnoresOtherSlots() {
+    KeyIndex narrowIndex = new KeyIndex(pool, 5);
+    List<Key> keys =
+        IntStream.range(0, 2_000_000)
+            .mapToObj(number -> Key.of("user:" + number))
+            .filter(key -> key.getSlot() >= 1006 && key.getSlot() < 1011)
+            .sorted()
+            .toList();
+    keys.forEach(narrowIndex::addIfAbsent);
+
+    for (int number = 0; number < 200; number++) {
+      Key foreignKey = Key.of("z" + number);
+      List<Key> visitedKeys = new ArrayList<>();
+      narrowIndex.walk(ScanPosition.after(foreignKey), (key, _) -> visitedKeys.add(key));
+
+      assertThat(narrowIndex.find(foreignKey)).isNull();
+      assertThat(visitedKeys)
+          .isEqualTo(keys.stream().filter(key -> key.compareTo(foreignKey) > 0).toList());
+    }
+  }
+
   private List<Map.Entry<Key, IndexEntry>> walkFrom(ScanPosition start) {
     List<Map.Entry<Key, IndexEntry>> entries = new ArrayList<>();
     for (ScanPosition from = start; from != null; ) {
