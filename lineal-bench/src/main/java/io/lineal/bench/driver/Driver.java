@@ -30,11 +30,6 @@ public interface Driver extends AutoCloseable {
   /** Returns the time within which every request ends, and after which no write commits. */
   Duration getTimeout();
 
-  /** Returns how long the store lets requests accumulate. More frequent sends only add packets. */
-  default Duration getBatchInterval() {
-    return Duration.ZERO;
-  }
-
   int getPartitionCount();
 
   /** Returns this generator's share. Convergence and failovers are those of its partitions. */

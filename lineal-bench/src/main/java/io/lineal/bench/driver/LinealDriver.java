@@ -127,11 +127,6 @@ public final class LinealDriver implements Driver {
   }
 
   @Override
-  public Duration getBatchInterval() {
-    return config.settings().batchInterval();
-  }
-
-  @Override
   public int getPartitionCount() {
     return config.partitionCount();
   }

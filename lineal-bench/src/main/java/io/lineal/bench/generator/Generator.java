@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class Generator {
   /** Requests that are due within one tick share their system calls. */
-  private static final long MIN_TICK_NANOS = 800_000;
+  private static final long TICK_NANOS = 800_000;
 
   /** Bounds a tick, so that the thread also receives replies while it has a backlog. */
   private static final int MAX_REQUESTS_PER_TICK = 1024;
@@ -32,7 +32,6 @@ final class Generator {
   private final WriteSender writes;
   private final MasterTracker masters;
   private final SharedCounters counters;
-  private final long tickNanos;
   private final long rampNanos;
   private final long endNanos;
   private double rampCredit;
@@ -53,7 +52,6 @@ final class Generator {
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);
     Workload workload = state.getWorkload();
-    tickNanos = Math.max(MIN_TICK_NANOS, driver.getBatchInterval().toNanos());
     rampNanos = (long) (workload.warmupSeconds() * 1e9 * RAMP_FRACTION);
     endNanos = (workload.warmupSeconds() + workload.durationSeconds()) * 1_000_000_000L;
   }
@@ -70,7 +68,7 @@ final class Generator {
       worker.scheduleTask(this::runTick, 0);
     } else if (nowNanos < endNanos) {
       // At a low rate, ticks with nothing to send would take a third of a two-core machine.
-      worker.scheduleTask(this::runTick, Math.max(tickNanos, stream.getNextDueNanos() - nowNanos));
+      worker.scheduleTask(this::runTick, Math.max(TICK_NANOS, stream.getNextDueNanos() - nowNanos));
     }
   }
 
