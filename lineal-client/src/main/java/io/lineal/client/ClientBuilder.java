@@ -95,7 +95,12 @@ public final class ClientBuilder {
    * closed last.
    */
   public ClientBuilder shareIoThread(LinealClient owner) {
-    eventLoop = (IoEventLoop) owner.getIoExecutor();
+    return ioThread((IoEventLoop) owner.getIoExecutor());
+  }
+
+  /** Runs the client on {@code loop}, which it does not shut down. No task of it may block. */
+  public ClientBuilder ioThread(IoEventLoop loop) {
+    eventLoop = loop;
     return this;
   }
 

@@ -19,6 +19,7 @@ import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityLoader;
 import io.lineal.server.client.LocalRequests;
+import io.lineal.server.client.ShardClients;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
@@ -181,17 +182,10 @@ public final class StorageNode implements AutoCloseable {
             new DefaultThreadFactory("http"),
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
-    ClientBuilder builder =
-        LinealClient.builder()
-            .seeds(List.of(self.getNativeAddress().toString()))
-            .connectTimeout(SELF_CONNECT_TIMEOUT)
-            .localNode(localRequests);
-    if (security != null) {
-      // This client has a node's rights. The front ends apply each caller's policy before they use
-      // it.
-      builder.tls(security.tls().getContext());
-    }
-    LinealClient client = resources.add(builder.connect());
+    LinealClient client = resources.add(createClientBuilder(localRequests, security).connect());
+    ShardClients shardClients =
+        resources.add(
+            new ShardClients(shards, client, () -> createClientBuilder(localRequests, security)));
     EventLoops loops =
         new EventLoops(
             group,
@@ -202,10 +196,21 @@ public final class StorageNode implements AutoCloseable {
     Frontend frontend =
         resources.add(
             Frontend.start(
-                new NodeContext(config, self, client, view, security),
+                new NodeContext(config, self, client, shardClients::selectClient, view, security),
                 loops,
                 NodeLimits.forThisProcess().getFrontendLimits()));
     resources.add(() -> frontend.drain(drainDelay));
+  }
+
+  private ClientBuilder createClientBuilder(
+      LocalRequests localRequests, @Nullable NodeSecurity security) {
+    ClientBuilder builder =
+        LinealClient.builder()
+            .seeds(List.of(self.getNativeAddress().toString()))
+            .connectTimeout(SELF_CONNECT_TIMEOUT)
+            .localNode(localRequests);
+    // It has a node's rights. The front ends apply each caller's policy before they use it.
+    return security == null ? builder : builder.tls(security.tls().getContext());
   }
 
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {

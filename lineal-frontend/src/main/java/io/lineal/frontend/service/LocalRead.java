@@ -97,7 +97,8 @@ final class LocalRead implements Responder {
     }
     Duration timeout = RecordService.toTimeout(remainingNanos);
     var _ =
-        node.client()
+        node.readClient()
+            .get()
             .getAsync(key, options.withLevel(level).withTimeout(timeout))
             .whenComplete(
                 (record, failure) -> {
