@@ -438,7 +438,12 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     exchange.reply = encoded;
     exchange.chargedBytes += encoded.readableBytes();
-    scheduleAdvance(context);
+    if (windowSize == 1 && waiting.isEmpty() && !advanceScheduled) {
+      // No other reply could share the write, and this one is still in the CPU's cache.
+      advancePipeline(context);
+    } else {
+      scheduleAdvance(context);
+    }
   }
 
   /**
