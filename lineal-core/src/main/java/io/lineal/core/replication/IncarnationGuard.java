@@ -263,9 +263,7 @@ public final class IncarnationGuard {
       return SiteSet.EMPTY;
     }
     Membership membership = replica.state().getMembership();
-    return runtime
-        .transport()
-        .getListedSites()
+    return SiteSet.select(runtime.transport()::isSiteListed)
         .without(runtime.getSite())
         .filter(site -> membership.getMember(site).isActive() && !answersBySite.containsKey(site));
   }

@@ -1,6 +1,5 @@
 package io.lineal.core.spi;
 
-import io.lineal.core.format.SiteSet;
 import java.util.List;
 
 /**
@@ -45,11 +44,11 @@ public interface Transport {
   List<Integer> getReplicaNodes(int site);
 
   /**
-   * F12: returns the sites that the placement or the configuration lists, even if they have not
-   * been added or their nodes are unknown.
+   * F12: returns true if the placement or the configuration lists {@code site}, even if it has not
+   * been added or its nodes are unknown.
    */
-  default SiteSet getListedSites() {
-    return SiteSet.select(site -> !getReplicaNodes(site).isEmpty());
+  default boolean isSiteListed(int site) {
+    return !getReplicaNodes(site).isEmpty();
   }
 
   /**

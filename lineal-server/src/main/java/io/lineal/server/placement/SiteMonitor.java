@@ -71,7 +71,7 @@ public final class SiteMonitor {
   }
 
   /**
-   * See {@link Transport#getListedSites}. The configuration counts only for IDs that the placement
+   * See {@link Transport#isSiteListed}. The configuration counts only for IDs that the placement
    * has not reached, since it may still list a removed site. May be called on any thread.
    */
   public SiteSet getListedSites() {

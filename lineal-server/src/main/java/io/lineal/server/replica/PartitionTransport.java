@@ -1,6 +1,5 @@
 package io.lineal.server.replica;
 
-import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
@@ -43,8 +42,8 @@ record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
   }
 
   @Override
-  public SiteSet getListedSites() {
-    return monitor.getListedSites();
+  public boolean isSiteListed(int site) {
+    return monitor.getListedSites().contains(site);
   }
 
   @Override
