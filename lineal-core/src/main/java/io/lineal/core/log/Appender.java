@@ -330,7 +330,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     } else if (!timerSet || dueNanos - timerNanos < 0) {
       timerSet = true;
       timerNanos = dueNanos;
-      runtime.scheduler().schedule(delayNanos, () -> handleTimer(dueNanos));
+      runtime.scheduler().scheduleExactly(delayNanos, () -> handleTimer(dueNanos));
     }
   }
 

@@ -71,4 +71,9 @@ public interface Scheduler extends Executor {
   }
 
   void schedule(long delayNanos, Runnable task);
+
+  /** Like {@link #schedule}, for a task that must coincide with those of other replicas. */
+  default void scheduleExactly(long delayNanos, Runnable task) {
+    schedule(delayNanos, task);
+  }
 }

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
  */
 public final class Shard extends SingleThreadIoEventLoop
     implements BackgroundQueue.Loop, PacedLoop {
-  /** The cycles between two writes of an output that tolerates delay. */
-  private static final int CYCLES_PER_DELAYED_FLUSH = 4;
+  /** The shortest time between two writes of an output that tolerates delay. */
+  private static final long DELAYED_FLUSH_NANOS = Duration.ofMillis(2).toNanos();
 
   final ChunkPool chunks = new ChunkPool();
 
@@ -40,7 +40,12 @@ public final class Shard extends SingleThreadIoEventLoop
   private final BackgroundQueue backgroundTasks = new BackgroundQueue(this);
   private final long cycleNanos;
   private long nextCycleNanos = System.nanoTime();
-  private long cycleCount;
+  private long pollNanos = nextCycleNanos;
+  private long delayedFlushNanos = nextCycleNanos;
+
+  /** The earliest time at which a task of {@link #runExactlyAfter} is due, or a past one. */
+  private long exactNanos = nextCycleNanos;
+
   private boolean paced;
   private boolean startsCycle;
   private boolean replyAwaited;
@@ -121,6 +126,18 @@ public final class Shard extends SingleThreadIoEventLoop
     }
   }
 
+  /**
+   * Like {@link #runAfter}, but it interrupts the sleep between two cycles. Only for this thread.
+   */
+  public void runExactlyAfter(long delayNanos, Runnable task) {
+    runAfter(delayNanos, task);
+    long nowNanos = System.nanoTime();
+    if (exactNanos - nowNanos <= 0 || exactNanos - nowNanos > delayNanos) {
+      exactNanos = nowNanos + delayNanos;
+    }
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, or up to a cycle later. */
   @Override
   public void runAfter(long delayNanos, Runnable task) {
     // A scheduled task's exception would go only to its future.
@@ -180,9 +197,11 @@ public final class Shard extends SingleThreadIoEventLoop
     if (paced) {
       long nowNanos = System.nanoTime();
       if (!replyAwaited && !hasTasks() && nowNanos - nextCycleNanos < 0) {
-        LockSupport.parkNanos(Math.min(nextCycleNanos - nowNanos, delayNanos(nowNanos)));
+        boolean hasExactTask = exactNanos - pollNanos > 0 && exactNanos - nextCycleNanos < 0;
+        LockSupport.parkNanos((hasExactTask ? exactNanos : nextCycleNanos) - nowNanos);
         nowNanos = System.nanoTime();
       }
+      pollNanos = nowNanos;
       if (nowNanos - nextCycleNanos >= 0) {
         startsCycle = true;
         nextCycleNanos = nowNanos + cycleNanos;
@@ -210,7 +229,8 @@ public final class Shard extends SingleThreadIoEventLoop
     if (!paced || startsCycle) {
       startsCycle = false;
       runQueuedTasks(cycleTasks);
-      if (!paced || ++cycleCount % CYCLES_PER_DELAYED_FLUSH == 0) {
+      if (!paced || nextCycleNanos - delayedFlushNanos >= DELAYED_FLUSH_NANOS) {
+        delayedFlushNanos = nextCycleNanos;
         flushOutputs(delayedOutputs);
       }
       if (!paced || flushDue) {

@@ -52,6 +52,11 @@ final class ReplicaScheduler implements SystemScheduler {
     shard.runAfter(delayNanos, () -> runGuarded(task));
   }
 
+  @Override
+  public void scheduleExactly(long delayNanos, Runnable task) {
+    shard.runExactlyAfter(delayNanos, () -> runGuarded(task));
+  }
+
   void runGuarded(Runnable task) {
     if (stopped) {
       return;

@@ -60,6 +60,18 @@ final class PacedShardTest {
     assertThat(paced.join()).isTrue();
   }
 
+  @Test
+  void runsTimersThatAreDueDuringItsSleep() {
+    CompletableFuture<Boolean> inexact = new CompletableFuture<>();
+    CompletableFuture<Boolean> exact = new CompletableFuture<>();
+    shard.execute(
+        () -> {
+          shard.runAfter(5_300_000, () -> inexact.complete(true));
+          shard.runExactlyAfter(10_600_000, () -> exact.complete(inexact.isDone()));
+        });
+    assertThat(exact.join()).isTrue();
+  }
+
   /** The second connection overwrites the receive buffer while the first has a partial frame. */
   @Test
   void keepsTheBytesOfPartialReadsAndWrites() throws IOException {
