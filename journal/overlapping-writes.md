@@ -10,7 +10,8 @@ The leader could already order many writes to a key in one entry. Only the front
 A write names the ID of its predecessor (T6). The leader orders it only if that write is pending or remembered, which it already looks up to recognize retries. The log then commits them in that order, or a prefix of them.
 
 Everything else is one definite refusal, `NOT_ORDERED`: a missing predecessor, a write that would take no version, a command that reads first. `WriteBatch` sends the writes that have waited together as a chain,
-and keeps the refused ones for the next round, whose first write has no predecessor. So the worst case is the old behaviour, and no log entry changes. A forwarded write carries its predecessor, and a move carries the remembered IDs, so a chain survives both. After a break, a round is one longer than the part that succeeded, and it then grows fourfold.
+and keeps the refused ones for the next round, whose first write has no predecessor. So the worst case is the old behaviour, and no log entry changes. A forwarded write carries its predecessor, and a move carries the remembered IDs, so a chain survives both. A break halves the next round, and a whole round makes it four times as long, so the wasted attempts stay proportional to the writes.
+At first a break cut the round to the part that had succeeded. With three sites on one counter, the five round trips to grow again outlasted the timeout in 4 of 14 runs.
 
 A chain takes at most half of the 2,000 pending writes of a key, so that two pipelines cannot get a third client refused.
 

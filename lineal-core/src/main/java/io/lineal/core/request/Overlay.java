@@ -79,8 +79,15 @@ final class Overlay {
 
   boolean containsWrite(Key key, long writeId) {
     PendingKey pending = find(key);
-    return pending != null
-        && pending.writes.stream().anyMatch(write -> write.result().writeId() == writeId);
+    if (pending != null) {
+      // A predecessor (T6) is usually the last write.
+      for (PendingWrite write : pending.writes.reversed()) {
+        if (write.result().writeId() == writeId) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns false if no write is pending for any key whose {@link Key#getHash} is given. */

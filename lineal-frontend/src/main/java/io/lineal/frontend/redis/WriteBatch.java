@@ -73,7 +73,10 @@ final class WriteBatch extends KeyedQueue.Task {
     if (members.isEmpty()) {
       queue.finish(this);
     } else {
-      runRound(round.isEmpty() ? ROUND_GROWTH_FACTOR * roundSize : 1 + roundSize - round.size());
+      runRound(
+          round.isEmpty()
+              ? ROUND_GROWTH_FACTOR * roundSize
+              : Math.max(roundSize / 2, 1 + roundSize - round.size()));
     }
   }
 }
