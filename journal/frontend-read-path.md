@@ -234,3 +234,23 @@ Both targets are met at the median, and neither safely: the ratio exceeded 1.5 i
 cost 44 to 49 µs. Records with other than plain ASCII gain only the first change.
 
 Most of the remaining difference is the change of thread, which an HTTP client cannot avoid. `HGETALL` on a port that was chosen without regard to the key cost 26 to 36 µs in five rounds.
+
+## The default Redis read
+
+With a fence check in place of a commit, an unpipelined default read was bound by the front end. One site, two storage nodes with two threads each, and `valkey-benchmark --cluster` with 1,024 connections on 2 KB hashes.
+Everything shared eight CPUs of a busy machine, and async-profiler was running. One run each; shares are of the storage nodes' CPU time.
+
+| | Before | After |
+| --- | --- | --- |
+| µs for a read: user; system | 20.4; 8.6 | 13.2; 7.7 |
+| Starting the command, up to the replica | 13% | 8% |
+| Allocating lambdas and other method handles' objects | 10% | 3% |
+| The `send` system call | 22% | 28% |
+
+Two changes were made together, and were not timed apart. By the profile, each is about half of the gain:
+
+- `LocalRead` passes a `LATEST` read to the local leader itself, for up to 500 ms. The node's client added a call, its limiter, a task and a second copy of the record.
+- A command is one object, which is its own callback and its own entry in `KeyedQueue`. It had been a dozen futures and lambdas, and without speculation the JVM allocates a capturing lambda through a call into the VM.
+  A reply now changes threads before anything else, so a connection's state needs no lock.
+
+What remains is flat. The kernel takes 37%, nearly all for one `recv` and one `send`, which includes the loopback delivery; Valkey pays the same. Then come the encoder with 5%, the fence checks with 5%, clock reads with 3%, and Netty's buffers and promises.

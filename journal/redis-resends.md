@@ -26,6 +26,21 @@ Once a pipeline has a write that may have run, the node gives its client no reas
 
 A pipeline is the time from one idle moment of a connection to the next. A multiplexed connection may never be idle, which only makes its reads count from their arrival.
 
+## Stock clients
+
+Two sites 150 ms apart, the standalone port, and a machine with a load average near 100. Each client sent one pipeline of an `INCR` and reads of remotely mastered keys, once. Every counter ended at 1.
+
+| Client | 5,000 reads | 100,000 reads |
+| --- | --- | --- |
+| go-redis 5, with three retries; Debian has no later one | 2.0 s; 2,314 refused, as the first client of a cold node | 3.1 s; 89,083 refused |
+| redis-py 7.4, with a timeout of 5 s | 1.6 s | 5.2 s, its own encoding included; 91,708 refused |
+| ioredis 6.2 | 1.5 s | 4.5 s; 90,510 refused |
+| Jedis 8.0 | 1.3 s | 4.8 s; 84,028 refused |
+| Lettuce 7.9, slowed by its debug log | 6.5 s | Stopped after 25 s |
+
+During a cut, a pipeline that began with a refused `HSET` left the counter at 1 with redis-py, Jedis and Lettuce. The counters of the other two were mastered beyond the cut, so those runs showed nothing.
+go-redis 9 and redis-rs were not run; their behaviour is from their source. The reproduction's model of go-redis 9 ends in 1.4 s with no resend, where it took 6.3 s and counted four times.
+
 ## Rejected on paper
 
 - `TRYAGAIN` for a command that is alone on its connection. The rest of its pipeline may still be on its way.
