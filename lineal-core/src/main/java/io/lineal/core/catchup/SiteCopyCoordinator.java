@@ -4,7 +4,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -25,7 +25,7 @@ public final class SiteCopyCoordinator {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipView membership;
   private final CopyReceiver copyReceiver;
   private final List<? extends SourceSite> sites;
@@ -40,7 +40,7 @@ public final class SiteCopyCoordinator {
   public SiteCopyCoordinator(
       ReplicaView replica,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       MembershipView membership,
       CopyReceiver copyReceiver,
       List<? extends SourceSite> sites,
@@ -48,7 +48,7 @@ public final class SiteCopyCoordinator {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.copyReceiver = copyReceiver;
     this.sites = sites;
@@ -141,7 +141,7 @@ public final class SiteCopyCoordinator {
     }
     if (!copy.getSources().isEmpty()) {
       copySourceNanos = runtime.getNanos();
-      if (lease.isActive()) {
+      if (leadership.isActive()) {
         publishProgress(copy);
       }
     } else if (runtime.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {

@@ -4,7 +4,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -34,7 +34,7 @@ final class EndFinder {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Replication replication;
   private final Map<Long, Search> searchesByRequestId = new LinkedHashMap<>();
   private long nextRequestId;
@@ -43,11 +43,15 @@ final class EndFinder {
       FeedSource.Pull pull, Set<Integer> askedSites, Map<Integer, EndReply> replies) {}
 
   EndFinder(
-      ReplicaView replica, long epoch, CommitLog commitLog, Lease lease, Replication replication) {
+      ReplicaView replica,
+      long epoch,
+      CommitLog commitLog,
+      Leadership leadership,
+      Replication replication) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.replication = replication;
     this.nextRequestId = runtime.settings().startId() + (epoch << Integer.SIZE);
   }
@@ -100,7 +104,7 @@ final class EndFinder {
    * admitted may have a new log, which lacks what the old one ordered (F8).
    */
   private boolean canConfirmEnd() {
-    return lease.isActive()
+    return leadership.isActive()
         && replica.state().getMembership().getMember(runtime.getSite()).isAdmitted();
   }
 

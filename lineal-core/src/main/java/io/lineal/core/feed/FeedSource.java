@@ -8,7 +8,7 @@ import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.message.Message.MutationPage;
@@ -65,7 +65,7 @@ public final class FeedSource {
       ReplicaView replica,
       PartitionLog.Writer log,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       Replication replication) {
     this.replica = replica;
     this.runtime = replica.runtime();
@@ -73,7 +73,7 @@ public final class FeedSource {
     this.commitLog = commitLog;
     this.replication = replication;
     this.fetcher = new MutationFetcher(replica, log, replication);
-    this.endFinder = new EndFinder(replica, log.getEpoch(), commitLog, lease, replication);
+    this.endFinder = new EndFinder(replica, log.getEpoch(), commitLog, leadership, replication);
   }
 
   public void handlePull(Pull pull) {

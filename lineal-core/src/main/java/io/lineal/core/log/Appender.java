@@ -24,7 +24,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final Partition partition;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Listener listener;
   private final BatchPolicy policy;
   private final EpochConfirmer confirmer;
@@ -65,17 +65,18 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   /** Continues the log after the recovered entries, all of which {@code partition} has applied. */
-  public Appender(Partition partition, PartitionLog.Writer writer, Lease lease, Listener listener) {
+  public Appender(
+      Partition partition, PartitionLog.Writer writer, Leadership leadership, Listener listener) {
     this.partition = partition;
     this.runtime = partition.runtime();
     this.writer = writer;
-    this.lease = lease;
+    this.leadership = leadership;
     this.listener = listener;
     this.policy = new BatchPolicy(runtime);
     this.budget = new AppendBudget(runtime);
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
-    this.confirmer = new EpochConfirmer(runtime, writer, lease, () -> listener.onApplied(0));
+    this.confirmer = new EpochConfirmer(runtime, writer, leadership, () -> listener.onApplied(0));
     this.lastChangePosition = writer.getRecoveredPosition();
     this.nextPosition = writer.getRecoveredPosition() + 1;
     this.loggedBytes = partition.state().getProgress().loggedBytes();
@@ -392,7 +393,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     while (!closed && !uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
       PendingEntry pending = uncommitted.removeFirst();
       uncommittedBytes -= pending.getLength();
-      lease.extend(pending.sentNanos);
+      leadership.recordCommit(pending.sentNanos);
       pending.committedNanos = runtime.getNanos();
       pending.waiters.commitCallbacks.forEach(Runnable::run);
       partition.applier().submitEntry(pending.entry, appliedTask);

@@ -9,17 +9,20 @@ import java.util.List;
 final class EpochConfirmer {
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Runnable onRoundEnd;
   private List<Runnable> waiters = new ArrayList<>();
   private boolean roundPending;
   private boolean closed;
 
   EpochConfirmer(
-      ReplicaRuntime runtime, PartitionLog.Writer writer, Lease lease, Runnable onRoundEnd) {
+      ReplicaRuntime runtime,
+      PartitionLog.Writer writer,
+      Leadership leadership,
+      Runnable onRoundEnd) {
     this.runtime = runtime;
     this.writer = writer;
-    this.lease = lease;
+    this.leadership = leadership;
     this.onRoundEnd = onRoundEnd;
   }
 
@@ -48,7 +51,7 @@ final class EpochConfirmer {
 
   private void finishRound(long sentNanos, List<Runnable> callbacks) {
     if (!closed) {
-      lease.extend(sentNanos);
+      leadership.recordCommit(sentNanos);
       runtime.scheduler().schedule(runtime.settings().appendInterval().toNanos(), this::startRound);
       callbacks.forEach(Runnable::run);
       onRoundEnd.run();

@@ -2,7 +2,8 @@ package io.lineal.core.log;
 
 /**
  * The phases of one epoch as leader, in their only order. A leader may skip any but the first and
- * the last. Only {@code Leader} changes the phase; its parts read it through their {@link Lease}.
+ * the last. Only {@code Leader} changes the phase; its parts read it through their {@link
+ * Leadership}.
  */
 public enum LeaderPhase {
   ACTIVE,

@@ -18,7 +18,7 @@ public final class Standbys {
   private final ReplicaView replica;
   private final ReplicaHealth health;
   private final Appender appender;
-  private final Lease lease;
+  private final Leadership leadership;
   private final PartitionLog.Writer log;
   private final long epoch;
   private final Map<Integer, StandbyFeed> feeds = new TreeMap<>();
@@ -27,12 +27,12 @@ public final class Standbys {
       ReplicaView replica,
       ReplicaHealth health,
       Appender appender,
-      Lease lease,
+      Leadership leadership,
       PartitionLog.Writer log) {
     this.replica = replica;
     this.health = health;
     this.appender = appender;
-    this.lease = lease;
+    this.leadership = leadership;
     this.log = log;
     this.epoch = log.getEpoch();
   }
@@ -50,7 +50,7 @@ public final class Standbys {
       }
     }
     feeds.values().removeIf(feed -> !feed.isLive() && !nodes.contains(feed.getNode()));
-    if (lease.isActive()) {
+    if (leadership.isActive()) {
       feeds.values().forEach(StandbyFeed::confirmReadyPosition);
     }
     sendHeartbeats();

@@ -4,7 +4,7 @@ import io.lineal.core.SiteCondition;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
@@ -20,7 +20,7 @@ final class Drainer {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipController membership;
   private final Replication replication;
   private final MoveSubmitter moveSubmitter;
@@ -29,14 +29,14 @@ final class Drainer {
   Drainer(
       ReplicaView replica,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       MembershipController membership,
       Replication replication,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.replication = replication;
     this.moveSubmitter = moveSubmitter;
@@ -49,7 +49,7 @@ final class Drainer {
     } else if (drain == null || !drain.isCurrent()) {
       drain = new Drain(own);
     }
-    if (drain != null && lease.isActive() && replica.state().isServing()) {
+    if (drain != null && leadership.isActive() && replica.state().isServing()) {
       drain.scan.step();
       if (drain.scan.isFinished() && drain.listAwaitedSites().isEmpty()) {
         membership.setOwnMember(own.withDrain(Member.Drain.FINISHED));
@@ -116,7 +116,7 @@ final class Drainer {
     @Override
     public boolean canContinue() {
       return isCurrent()
-          && lease.isActive()
+          && leadership.isActive()
           && !membership.getCommitted().insertTable().hasMaster(runtime.getSite())
           && !membership.getPending().insertTable().hasMaster(runtime.getSite());
     }

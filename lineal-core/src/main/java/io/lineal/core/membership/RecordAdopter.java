@@ -3,7 +3,7 @@ package io.lineal.core.membership;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordAdopter implements MastershipScan.Policy {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipController membership;
   private final Replication replication;
   private final SiteSet inheritedSites;
@@ -29,13 +29,13 @@ final class RecordAdopter implements MastershipScan.Policy {
 
   RecordAdopter(
       ReplicaView replica,
-      Lease lease,
+      Leadership leadership,
       MembershipController membership,
       Replication replication,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
     this.runtime = replica.runtime();
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.replication = replication;
     this.inheritedSites =
@@ -91,7 +91,7 @@ final class RecordAdopter implements MastershipScan.Policy {
 
   @Override
   public boolean canContinue() {
-    return lease.isActive();
+    return leadership.isActive();
   }
 
   @Override

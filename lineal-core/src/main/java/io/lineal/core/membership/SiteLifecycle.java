@@ -7,7 +7,7 @@ import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.PrefixRequest;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteLifecycle {
   private final ReplicaView replica;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipController membership;
   private final Replication replication;
   private final RecordRepairer repairer;
@@ -42,7 +42,7 @@ public final class SiteLifecycle {
       ReplicaView replica,
       PartitionLog.Writer log,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       Standbys standbys,
       MembershipController membership,
       Replication replication,
@@ -50,7 +50,7 @@ public final class SiteLifecycle {
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.replication = replication;
     this.repairer = repairer;
@@ -63,12 +63,13 @@ public final class SiteLifecycle {
             new LogMerger(replica, commitLog, standbys, log));
     this.insertMover = new InsertMover(replica, commitLog, membership, replication);
     this.prefixEditor = new PrefixEditor(replica, membership, replication);
-    this.drainer = new Drainer(replica, commitLog, lease, membership, replication, moveSubmitter);
+    this.drainer =
+        new Drainer(replica, commitLog, leadership, membership, replication, moveSubmitter);
     this.addition = new SiteAddition(replica, membership, replication.getSites());
     this.removal = new SiteRemoval(replica, membership, replication.getSites());
     this.takeover =
         new SiteTakeover(
-            replica, commitLog, lease, membership, replication, repairer, moveSubmitter);
+            replica, commitLog, leadership, membership, replication, repairer, moveSubmitter);
     this.purge = new TombstonePurge(replica, commitLog, membership, replication);
     this.loneSiteSalvage = new LoneSiteSalvage(replica, commitLog, replication);
     membership.setChangeListener(replication::updateSites);
@@ -148,7 +149,7 @@ public final class SiteLifecycle {
   }
 
   private boolean mayChangeInsertTable() {
-    return lease.isActive() && replica.state().isServing();
+    return leadership.isActive() && replica.state().isServing();
   }
 
   private void tickRebuilder() {
@@ -159,7 +160,7 @@ public final class SiteLifecycle {
     if (rebuilder == null || !rebuilder.isCurrent()) {
       rebuilder = new Rebuilder(replica, commitLog, membership, exchange, replication, repairer);
     }
-    if (lease.isActive()) {
+    if (leadership.isActive()) {
       rebuilder.tick();
     }
   }

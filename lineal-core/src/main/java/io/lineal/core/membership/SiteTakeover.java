@@ -10,7 +10,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -27,7 +27,7 @@ final class SiteTakeover {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipController membership;
   private final Replication replication;
   private final RecordRepairer repairer;
@@ -39,7 +39,7 @@ final class SiteTakeover {
   SiteTakeover(
       ReplicaView replica,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       MembershipController membership,
       Replication replication,
       RecordRepairer repairer,
@@ -47,7 +47,7 @@ final class SiteTakeover {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.replication = replication;
     this.repairer = repairer;
@@ -75,7 +75,7 @@ final class SiteTakeover {
     if (finalizer != null && !finalizer.isCurrent()) {
       finalizer = null;
     }
-    if (!lease.isActive() || !membership.getOwnMember().isServing()) {
+    if (!leadership.isActive() || !membership.getOwnMember().isServing()) {
       return;
     }
     if (!pending.hasPassedLostRanges(commitLog.getAppended())) {
@@ -126,7 +126,7 @@ final class SiteTakeover {
       return;
     }
     if (adopter == null || !adopter.isCurrent()) {
-      adopter = new RecordAdopter(replica, lease, membership, replication, moveSubmitter);
+      adopter = new RecordAdopter(replica, leadership, membership, replication, moveSubmitter);
     }
     adopter.tick();
   }

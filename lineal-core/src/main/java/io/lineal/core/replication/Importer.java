@@ -8,7 +8,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.StreamBatch;
@@ -28,7 +28,7 @@ final class Importer {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final MembershipView membership;
   private final Standbys standbys;
   private final SiteCopyCoordinator copier;
@@ -42,7 +42,7 @@ final class Importer {
   Importer(
       ReplicaView replica,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver,
@@ -51,14 +51,14 @@ final class Importer {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.membership = membership;
     this.standbys = standbys;
     this.copier =
         new SiteCopyCoordinator(
             replica,
             commitLog,
-            lease,
+            leadership,
             membership,
             copyReceiver,
             sites.getActiveSites(),
@@ -167,7 +167,7 @@ final class Importer {
   }
 
   private boolean mayImport() {
-    return lease.isActive() && !isCheckpointBehind() && !isJoining();
+    return leadership.isActive() && !isCheckpointBehind() && !isJoining();
   }
 
   /**

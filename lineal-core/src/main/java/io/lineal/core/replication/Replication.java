@@ -8,7 +8,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
@@ -52,7 +52,7 @@ public final class Replication {
       ReplicaView replica,
       PartitionLog.Writer log,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver) {
@@ -64,7 +64,7 @@ public final class Replication {
     this.copyReceiver = copyReceiver;
     this.remoteSites = new RemoteSites(runtime, membership.getPending());
     this.sites = remoteSites.getActiveSites();
-    Runnable onReadFailure = () -> probeLog(commitLog, lease);
+    Runnable onReadFailure = () -> probeLog(commitLog, leadership);
     this.streamsBySite =
         remoteSites.getSitesById().stream()
             .map(site -> new OutboundStreams(replica, log, onReadFailure, site))
@@ -74,11 +74,18 @@ public final class Replication {
             .map(site -> new LagMeter(replica, site, sites))
             .toList();
     this.membership = membership;
-    this.watermarkClock = new WatermarkClock(replica, commitLog, lease, sites);
+    this.watermarkClock = new WatermarkClock(replica, commitLog, leadership, sites);
     this.trimmer = new LogTrimmer(replica, log, commitLog, onReadFailure, standbys, sites);
     this.importer =
         new Importer(
-            replica, commitLog, lease, membership, standbys, copyReceiver, remoteSites, trimmer);
+            replica,
+            commitLog,
+            leadership,
+            membership,
+            standbys,
+            copyReceiver,
+            remoteSites,
+            trimmer);
     this.relogger = new ReferenceRelogger(replica, log, commitLog, importer::hasCopyCapacity);
     trimmer.setTrimListener(relogger::handleTrim);
   }
@@ -88,8 +95,8 @@ public final class Replication {
    * so a leader that has lost the queue and takes no writes would otherwise block replay and
    * trimming indefinitely.
    */
-  private static void probeLog(CommitLog commitLog, Lease lease) {
-    if (lease.isActive()) {
+  private static void probeLog(CommitLog commitLog, Leadership leadership) {
+    if (leadership.isActive()) {
       commitLog.addBarrier(() -> {});
     }
   }

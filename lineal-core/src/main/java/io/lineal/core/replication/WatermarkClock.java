@@ -1,7 +1,7 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
@@ -19,17 +19,18 @@ public final class WatermarkClock {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final List<RemoteSite> sites;
   private long requestExpiryNanos;
   private long nextBarrierNanos;
   private long confirmedMillis;
 
-  WatermarkClock(ReplicaView replica, CommitLog commitLog, Lease lease, List<RemoteSite> sites) {
+  WatermarkClock(
+      ReplicaView replica, CommitLog commitLog, Leadership leadership, List<RemoteSite> sites) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.sites = sites;
     this.requestExpiryNanos = runtime.getNanos();
     this.nextBarrierNanos = runtime.getNanos();
@@ -56,7 +57,7 @@ public final class WatermarkClock {
   void tick() {
     if (isRequested()
         && runtime.hasReached(nextBarrierNanos)
-        && lease.isActive()
+        && leadership.isActive()
         && replica.state().getMembership().getMember(runtime.getSite()).isAdmitted()) {
       nextBarrierNanos = runtime.getNanos() + BARRIER_INTERVAL_NANOS;
       long wallMillis = runtime.scheduler().getWallMillis();

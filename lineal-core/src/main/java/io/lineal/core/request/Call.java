@@ -144,9 +144,9 @@ final class Call extends IntrusiveList.Node<Call> {
     return progress instanceof RemoteCommit || progress instanceof LocalCommit;
   }
 
-  void confirmByBarrier() {
+  void confirmByOwnQueue() {
     if (progress == Confirmation.NONE) {
-      progress = Confirmation.BY_BARRIER;
+      progress = Confirmation.BY_OWN_QUEUE;
     }
   }
 

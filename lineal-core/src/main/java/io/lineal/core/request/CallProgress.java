@@ -19,8 +19,8 @@ sealed interface CallProgress {
   enum Confirmation implements CallProgress {
     NONE,
 
-    /** R4: an entry that was appended after the request arrived has committed here. */
-    BY_BARRIER,
+    /** R2, R4: a fence check or a barrier that started after the request arrived has succeeded. */
+    BY_OWN_QUEUE,
 
     /** R4: a remote master has confirmed that this site's copy is the latest version. */
     BY_REMOTE_MASTER

@@ -3,7 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.FenceChecker;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message.ChangesReply;
 import io.lineal.core.message.Message.ChangesRequest;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -21,7 +21,7 @@ final class ChangeReporter {
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final FenceChecker fenceChecker;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Replication replication;
   private final BooleanSupplier isConfirmed;
   private final MembershipHasher membershipHasher;
@@ -44,14 +44,14 @@ final class ChangeReporter {
       ReplicaView replica,
       CommitLog commitLog,
       FenceChecker fenceChecker,
-      Lease lease,
+      Leadership leadership,
       Replication replication,
       BooleanSupplier isConfirmed) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.fenceChecker = fenceChecker;
-    this.lease = lease;
+    this.leadership = leadership;
     this.replication = replication;
     this.isConfirmed = isConfirmed;
     this.membershipHasher = new MembershipHasher(replica.state());
@@ -77,7 +77,7 @@ final class ChangeReporter {
     return request.receiverEpoch() == replication.getEpoch()
         && request.senderEpoch() >= replication.getSite(request.site()).getEpoch()
         && request.cursor().get(runtime.getSite()) <= getOrderedSequence()
-        && lease.isActive()
+        && leadership.isActive()
         && replica.state().isServing()
         && !replication.getMembership().isChangePending()
         && isConfirmed.getAsBoolean();

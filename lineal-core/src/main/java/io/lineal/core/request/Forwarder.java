@@ -4,7 +4,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message.CallProbe;
 import io.lineal.core.message.Message.CallProbeReply;
 import io.lineal.core.message.Message.Forward;
@@ -39,7 +39,7 @@ final class Forwarder {
   private final PartitionState state;
   private final long epoch;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Replication replication;
   private final PendingCalls calls;
   private final ForwardLimiter[] limitersBySite = new ForwardLimiter[Limits.MAX_SITE_COUNT];
@@ -49,14 +49,14 @@ final class Forwarder {
       ReplicaView replica,
       long epoch,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       Replication replication,
       PendingCalls calls) {
     this.runtime = replica.runtime();
     this.state = replica.state();
     this.epoch = epoch;
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.replication = replication;
     this.calls = calls;
     Arrays.setAll(limitersBySite, _ -> new ForwardLimiter(runtime.getNanos()));
@@ -150,10 +150,10 @@ final class Forwarder {
     if (master.getEpoch() == 0) {
       return; // The site's first status routes the call again.
     }
-    if (!lease.getPhase().forwardsWrites() && call.request instanceof WriteRequest) {
+    if (!leadership.getPhase().forwardsWrites() && call.request instanceof WriteRequest) {
       return; // The client retries the write when the epoch ends.
     }
-    if (!lease.hasRecentCommit()) {
+    if (!leadership.hasRecentCommit()) {
       // Without a recent commit, this leader may have been replaced, and may have missed a takeover
       // of site. The barrier proves that it still leads (K2).
       calls.awaitBarrier(call);
@@ -331,7 +331,7 @@ final class Forwarder {
    */
   private void importCopy(Change copy) {
     Membership pending = replication.getMembership().getPending();
-    if (lease.isActive()
+    if (leadership.isActive()
         && commitLog.hasRecordCopyCapacity()
         && !pending.isRetired(copy.getOrigin(), copy.getSequence())
         && !pending.getMember(copy.getOrigin()).isDeclaredLost()) {

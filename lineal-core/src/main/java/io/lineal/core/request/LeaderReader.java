@@ -1,7 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.log.FenceChecker;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.request.CacheReader.Outcome;
@@ -23,7 +23,7 @@ final class LeaderReader {
 
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
-  private final Lease lease;
+  private final Leadership leadership;
   private final ReadConfirmer confirmer;
   private final FenceChecker fenceChecker;
   private final PendingCalls calls;
@@ -41,10 +41,11 @@ final class LeaderReader {
   private long confirmedRound;
   private boolean answerScheduled;
 
-  LeaderReader(ReplicaView replica, Lease lease, ReadConfirmer confirmer, PendingCalls calls) {
+  LeaderReader(
+      ReplicaView replica, Leadership leadership, ReadConfirmer confirmer, PendingCalls calls) {
     this.replica = replica;
     this.runtime = replica.runtime();
-    this.lease = lease;
+    this.leadership = leadership;
     this.confirmer = confirmer;
     this.fenceChecker = confirmer.fenceChecker();
     this.calls = calls;
@@ -66,7 +67,7 @@ final class LeaderReader {
 
   /** A {@code LATEST} read of another site's record must not wait for a commit at this one. */
   private boolean mayPark(MutableRead read) {
-    return lease.isActive()
+    return leadership.isActive()
         && ring.hasCapacity()
         && (read.getLevel() != ReadLevel.LATEST || !fenceChecker.needsCommit());
   }
@@ -136,7 +137,7 @@ final class LeaderReader {
   private boolean isConfirmedByCheck(MutableRead read) {
     return replica.state().isServingAllKeys()
         && (read.getLevel() != ReadLevel.LATEST
-            || (lease.isActive() && !confirmer.needsBarrier(read)));
+            || (leadership.isActive() && !confirmer.needsBarrier(read)));
   }
 
   private void answerRead(MutableRead read, Responder responder) {
@@ -147,7 +148,7 @@ final class LeaderReader {
     Call call = createCall(read, responder);
     // Even a MONOTONIC read can end with the master's answer that its version does not exist.
     if (read.getLevel() != ReadLevel.ANY && !confirmer.needsBarrier(read)) {
-      call.confirmByBarrier();
+      call.confirmByOwnQueue();
     }
     if (outcome == Outcome.NOT_CACHED && !runtime.isExpired(read.getDeadlineNanos())) {
       calls.submitForLoad(call);

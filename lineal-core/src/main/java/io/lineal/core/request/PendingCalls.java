@@ -183,7 +183,7 @@ final class PendingCalls {
   }
 
   private void resumeConfirmed(Call call) {
-    call.confirmByBarrier();
+    call.confirmByOwnQueue();
     resume(call);
   }
 

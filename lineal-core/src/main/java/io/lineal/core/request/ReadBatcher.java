@@ -3,7 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.message.Message.ChangesReply;
 import io.lineal.core.message.Message.ChangesRequest;
 import io.lineal.core.partition.PartitionState;
@@ -39,7 +39,7 @@ final class ReadBatcher {
   private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final CommitLog commitLog;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Replication replication;
   private final PendingCalls calls;
   private final MembershipHasher membershipHasher;
@@ -80,14 +80,14 @@ final class ReadBatcher {
   ReadBatcher(
       ReplicaView replica,
       CommitLog commitLog,
-      Lease lease,
+      Leadership leadership,
       Replication replication,
       PendingCalls calls) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.state = replica.state();
     this.commitLog = commitLog;
-    this.lease = lease;
+    this.leadership = leadership;
     this.replication = replication;
     this.calls = calls;
     this.membershipHasher = new MembershipHasher(state);
@@ -199,8 +199,8 @@ final class ReadBatcher {
   /** K2: without a recent commit, this leader may have missed a takeover of the site. */
   private boolean maySend(Master master) {
     RemoteSite site = replication.getSite(master.site);
-    return lease.isActive()
-        && lease.hasRecentCommit()
+    return leadership.isActive()
+        && leadership.hasRecentCommit()
         && site.isReachable()
         && site.getEpoch() != 0
         && (site.getEpoch() == master.epoch || master.sentBatches.isEmpty())

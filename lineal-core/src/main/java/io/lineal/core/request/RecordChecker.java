@@ -3,7 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.catchup.RecordVote;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.LeaderPhase;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.DigestReply;
 import io.lineal.core.message.Message.DigestRequest;
@@ -51,7 +51,7 @@ final class RecordChecker {
   private final ReplicaRuntime runtime;
   private final long epoch;
   private final RecordRepairer repairer;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Standbys standbys;
   private final Replication replication;
   private final PendingCalls calls;
@@ -115,7 +115,7 @@ final class RecordChecker {
       ReplicaView replica,
       long epoch,
       RecordRepairer repairer,
-      Lease lease,
+      Leadership leadership,
       Standbys standbys,
       Replication replication,
       PendingCalls calls,
@@ -124,7 +124,7 @@ final class RecordChecker {
     this.runtime = replica.runtime();
     this.epoch = epoch;
     this.repairer = repairer;
-    this.lease = lease;
+    this.leadership = leadership;
     this.standbys = standbys;
     this.replication = replication;
     this.calls = calls;
@@ -343,7 +343,7 @@ final class RecordChecker {
             key,
             () -> {
               RecordDigest own = findDigest(key);
-              if (own != null && lease.getPhase() != LeaderPhase.CLOSED) {
+              if (own != null && leadership.getPhase() != LeaderPhase.CLOSED) {
                 onDigest.accept(own);
               }
             });

@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -27,17 +27,18 @@ final class RecordExpirer {
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final ExpiryClock clock;
-  private final Lease lease;
+  private final Leadership leadership;
   private final PendingCalls calls;
   private final LongSupplier writeIds;
   private final Set<Key> pendingKeys = new HashSet<>();
   private final Map<Key, Call> submittedDeletes = new HashMap<>();
 
-  RecordExpirer(ReplicaView replica, Lease lease, PendingCalls calls, LongSupplier writeIds) {
+  RecordExpirer(
+      ReplicaView replica, Leadership leadership, PendingCalls calls, LongSupplier writeIds) {
     this.replica = replica;
     this.runtime = replica.runtime();
     this.clock = runtime.expiryClock();
-    this.lease = lease;
+    this.leadership = leadership;
     this.calls = calls;
     this.writeIds = writeIds;
   }
@@ -96,7 +97,7 @@ final class RecordExpirer {
     long handle = replica.findRecord(key);
     if (handle == RecordReader.NOT_CACHED) {
       replica.store().load(key, () -> checkRecord(key, mayDelete, isDeferrable));
-    } else if (lease.isActive()
+    } else if (leadership.isActive()
         && replica.records().isExpired(handle)
         && mayDelete.test(RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0))
         && replica.state().isMaster(key, replica.records().peekHeader(handle))) {

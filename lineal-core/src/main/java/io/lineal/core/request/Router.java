@@ -3,7 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.FenceChecker;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CallProbe;
 import io.lineal.core.message.Message.CallProbeReply;
@@ -51,7 +51,7 @@ public final class Router {
   private final ReplicaRuntime runtime;
   private final Records records;
 
-  private final Lease lease;
+  private final Leadership leadership;
   private final Replication replication;
   private final CopySource copySource;
   private final BooleanSupplier isConfirmed;
@@ -71,7 +71,7 @@ public final class Router {
       long epoch,
       CommitLog commitLog,
       FenceChecker fenceChecker,
-      Lease lease,
+      Leadership leadership,
       Standbys standbys,
       Replication replication,
       CopySource copySource,
@@ -81,26 +81,27 @@ public final class Router {
     this.runtime = replica.runtime();
     this.records = replica.records();
 
-    this.lease = lease;
+    this.leadership = leadership;
     this.replication = replication;
     this.copySource = copySource;
     this.isConfirmed = isConfirmed;
     Overlay overlay = new Overlay();
     ReadConfirmer confirmer = new ReadConfirmer(fenceChecker, overlay, replication.getMembership());
     this.calls = new PendingCalls(replica, commitLog, confirmer, this::routeCall);
-    this.reader = new LeaderReader(replica, lease, confirmer, calls);
+    this.reader = new LeaderReader(replica, leadership, confirmer, calls);
     this.replier = new RecordReplier(replica, calls);
-    this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
+    this.expirer = new RecordExpirer(replica, leadership, calls, () -> nextWriteId++);
     this.checker =
-        new RecordChecker(replica, epoch, repairer, lease, standbys, replication, calls, overlay);
+        new RecordChecker(
+            replica, epoch, repairer, leadership, standbys, replication, calls, overlay);
     this.changeReporter =
-        new ChangeReporter(replica, commitLog, fenceChecker, lease, replication, isConfirmed);
-    this.batcher = new ReadBatcher(replica, commitLog, lease, replication, calls);
+        new ChangeReporter(replica, commitLog, fenceChecker, leadership, replication, isConfirmed);
+    this.batcher = new ReadBatcher(replica, commitLog, leadership, replication, calls);
     this.sequencer =
         new Sequencer(
             replica, commitLog, replication, calls, expirer, checker, overlay, changeReporter);
     this.nextWriteId = runtime.settings().startId() + (epoch << Integer.SIZE);
-    this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
+    this.forwarder = new Forwarder(replica, epoch, commitLog, leadership, replication, calls);
   }
 
   public void handleRead(MutableRead read, Responder responder) {
@@ -273,7 +274,7 @@ public final class Router {
     if (call.state == CallState.AWAITING_REPLY) {
       return WaitCause.FORWARD;
     }
-    if (!lease.isActive() || !replica.state().isServing()) {
+    if (!leadership.isActive() || !replica.state().isServing()) {
       return WaitCause.LEADER_CHANGE;
     }
     return call.forwarding == null || call.watchingKey ? WaitCause.REPLICATION : WaitCause.FORWARD;
@@ -367,7 +368,7 @@ public final class Router {
       replier.replyWithRecord(call, handle);
     } else if (read.level() != ReadLevel.LATEST && hasVersion) {
       serveLocally(call, read, handle);
-    } else if (lease.isActive()) {
+    } else if (leadership.isActive()) {
       if (read.level() != ReadLevel.LATEST) {
         calls.watchKey(
             call); // R3: the stream usually delivers the version before the master answers.
@@ -389,9 +390,9 @@ public final class Router {
     if (!hasReadableVersion(read, handle)) {
       return;
     }
-    if (read.level() == ReadLevel.ANY || call.getProgress() == Confirmation.BY_BARRIER) {
+    if (read.level() == ReadLevel.ANY || call.getProgress() == Confirmation.BY_OWN_QUEUE) {
       replier.replyWithRecord(call, handle);
-    } else if (lease.isActive()) {
+    } else if (leadership.isActive()) {
       calls.awaitConfirmation(call);
     }
   }
@@ -458,7 +459,7 @@ public final class Router {
   }
 
   private void routeWrite(Call call, WriteRequest write, long handle) {
-    if (!lease.isActive()) {
+    if (!leadership.isActive()) {
       return;
     }
     if (call.getProgress() instanceof LocalCommit commit) {

@@ -244,7 +244,7 @@ final class Sequencer {
    * it waits for a confirmation and is then evaluated on the committed record (C6).
    */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
-    if (call.getProgress() == Confirmation.BY_BARRIER
+    if (call.getProgress() == Confirmation.BY_OWN_QUEUE
         && !followsExpiry(call, handle, /* pending= */ null)) {
       byte[] committed = copyCommitted(write, handle);
       Status status = evaluateWrite(call, write, committed, /* omitsValues= */ false).status();

@@ -5,7 +5,7 @@ import io.lineal.core.health.ColdStartMonitor;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.FenceChecker;
 import io.lineal.core.log.LeaderPhase;
-import io.lineal.core.log.Lease;
+import io.lineal.core.log.Leadership;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.membership.MembershipController;
 import io.lineal.core.membership.SiteLifecycle;
@@ -29,7 +29,7 @@ public final class Leader implements Role, Appender.Listener {
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
   private final long startNanos;
-  private final Lease lease;
+  private final Leadership leadership;
   private final Appender appender;
   private final FenceChecker fenceChecker;
   private final Standbys standbys;
@@ -54,21 +54,21 @@ public final class Leader implements Role, Appender.Listener {
     this.runtime = partition.runtime();
     this.writer = writer;
     this.startNanos = runtime.getNanos();
-    this.lease = new Lease(runtime, () -> phase);
-    this.appender = new Appender(partition, writer, lease, this);
+    this.leadership = new Leadership(runtime, () -> phase);
+    this.appender = new Appender(partition, writer, leadership, this);
     this.fenceChecker = new FenceChecker(partition, writer, appender);
     MembershipController membership = new MembershipController(partition, appender);
-    this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
+    this.standbys = new Standbys(partition, context.health(), appender, leadership, writer);
     this.replication =
         new Replication(
-            partition, writer, appender, lease, membership, standbys, context.copyReceiver());
+            partition, writer, appender, leadership, membership, standbys, context.copyReceiver());
     this.router =
         new Router(
             partition,
             writer.getEpoch(),
             appender,
             fenceChecker,
-            lease,
+            leadership,
             standbys,
             replication,
             context.copySource(),
@@ -79,7 +79,7 @@ public final class Leader implements Role, Appender.Listener {
             partition,
             writer,
             appender,
-            lease,
+            leadership,
             standbys,
             membership,
             replication,
@@ -89,7 +89,7 @@ public final class Leader implements Role, Appender.Listener {
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);
     this.tailHeartbeat = new TailHeartbeat(partition, context.health(), appender, standbys);
-    this.feedSource = new FeedSource(partition, writer, appender, lease, replication);
+    this.feedSource = new FeedSource(partition, writer, appender, leadership, replication);
   }
 
   public Router getRouter() {
@@ -134,7 +134,7 @@ public final class Leader implements Role, Appender.Listener {
       return;
     }
     updateReadability();
-    if (lease.isActive()) {
+    if (leadership.isActive()) {
       tailHeartbeat.tick();
     }
     standbys.tick();

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Tells when a leader may order writes, and when it may forward requests (K2). */
-public final class Lease {
+public final class Leadership {
   /** Is well below the 11 s between a survivor's fence and the end of the takeover. */
   private static final long MAX_COMMIT_AGE_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -13,7 +13,7 @@ public final class Lease {
   private final Supplier<LeaderPhase> phase;
   private long lastAppendNanos;
 
-  public Lease(ReplicaRuntime runtime, Supplier<LeaderPhase> phase) {
+  public Leadership(ReplicaRuntime runtime, Supplier<LeaderPhase> phase) {
     this.runtime = runtime;
     this.phase = phase;
     this.lastAppendNanos = runtime.getDeadlineClockNanos();
@@ -34,7 +34,7 @@ public final class Lease {
   }
 
   /** {@code appendSentNanos} is on the deadline clock, so that its age includes a pause. */
-  void extend(long appendSentNanos) {
+  void recordCommit(long appendSentNanos) {
     if (appendSentNanos - lastAppendNanos < 0) {
       return; // A confirmation has overtaken this append, or the reverse.
     }
