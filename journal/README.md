@@ -113,6 +113,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [CPU and allocation on the request path](request-path.md)
 - [Reads off the write path](read-path.md)
 - [The CPU that a lightly loaded cluster uses](fixed-cost.md)
+- [The fixed CPU cost, and a shard's cycles](event-loop-cycles.md)
+- [The Java client's CPU per read](client-read-path.md)
 - [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md)
 - [Where the main job's CPU and tail latency go](cpu-placement.md)
 - [Why 10 s windows missed their limits](tail-latency.md)
