@@ -6,10 +6,8 @@ import io.lineal.core.message.Message;
 import io.lineal.core.partition.RecordRepairer;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
-import io.lineal.core.replication.RemoteSite;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,16 +48,10 @@ public final class ReissueAuditor {
   }
 
   /**
-   * Audits the records that {@code base} does not cover, with two of {@code sites} that serve. With
-   * fewer, no vote could decide a difference.
+   * Audits the records that {@code base} does not cover, with the first two of {@code
+   * servingSites}. With fewer, no vote could decide a difference.
    */
-  public void startAudit(List<RemoteSite> sites, SequenceVector base) {
-    List<Integer> servingSites =
-        sites.stream()
-            .filter(site -> site.getMember().isServing())
-            .sorted(Comparator.comparing(site -> !site.isReachable()))
-            .map(RemoteSite::getSite)
-            .toList();
+  public void startAudit(List<Integer> servingSites, SequenceVector base) {
     if (servingSites.size() < WITNESS_SITE_COUNT) {
       return;
     }

@@ -253,7 +253,7 @@ final class Rebuilder {
         salvagePolicy.createLostRanges(merged).stream()
             .filter(range -> salvaging || salvagePolicy.hasReissuedRecord(range))
             .toList();
-    auditor.startAudit(sites, new SequenceVector());
+    auditor.startAudit(RemoteSite.listServingSites(sites), new SequenceVector());
     phase = Phase.REISSUING;
   }
 

@@ -256,7 +256,8 @@ final class StreamFinalizer {
         setPendingRanges(ranges);
       }
       auditor.startAudit(
-          replication.getSites(), lacksImports ? new SequenceVector() : getCursor().copy());
+          RemoteSite.listServingSites(replication.getSites()),
+          lacksImports ? new SequenceVector() : getCursor().copy());
       reissue =
           new TakeoverReissue(
               replica,

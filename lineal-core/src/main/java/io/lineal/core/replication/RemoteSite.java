@@ -11,6 +11,8 @@ import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 
 /** What a leader knows of another site's leader, from the last status that it sent. */
 public final class RemoteSite implements SourceSite {
@@ -247,5 +249,14 @@ public final class RemoteSite implements SourceSite {
     } else {
       send(ownStatus);
     }
+  }
+
+  /** Returns the IDs of those {@code sites} that serve, the reachable ones first. */
+  public static List<Integer> listServingSites(List<RemoteSite> sites) {
+    return sites.stream()
+        .filter(site -> site.getMember().isServing())
+        .sorted(Comparator.comparing(site -> !site.isReachable()))
+        .map(RemoteSite::getSite)
+        .toList();
   }
 }
