@@ -34,10 +34,11 @@ I built both, measured nothing, and removed them. What is left is the batch size
 | Field names are compared as words, once each | 3.6%, now 0.7 |
 | Flushes, recovery, the cleaner and uncached updates prefetch cells and the index's directory in batches; the index compares words | Measured only with the two above: the store's tasks take 9 to 12% less in the cached case, and 4 to 6% less beyond memory |
 | The heap remembers the last cell's address, and the prefetch is unrolled | An update of a record in the CPU cache: 704 and 735 ns, against 792 and 833 |
+| A segment marks its dead entries, in 4 KiB of heap, so that a walk does not look them up | In one pair, 6% of the tasks in the cached case, and 3% beyond memory. I had expected 9%, and a faster warm-up, which did not show |
 | A lookup compares the key in the cell, and a read copies straight to its buffer | Not measured alone |
 
-Deltas added bookkeeping that took those gains back. In the cached case a write costs what it did in 0.2.1, 0.86 us to apply and 2.4 us in tasks. Of the tasks, a third is LZ4, a fifth the index, and an eighth the cleaner's lookups of dead entries.
-A bit set of dead entries would save most of that eighth, for 2 bytes of heap per record, and is the next thing to try.
+Deltas added bookkeeping that took most of those gains back. Before the marks of dead entries, a write in the cached case cost what it did in 0.2.1: 0.86 us to apply and 2.4 us in tasks. Of the tasks, a third was LZ4 and a fifth the index.
+Next to try: keep the index entry's position in the cell, so that a write-back needs no search.
 
 ## Steps
 

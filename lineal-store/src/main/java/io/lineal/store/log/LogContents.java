@@ -43,7 +43,7 @@ final class LogContents {
     if (previous == null || !previous.isWritten()) {
       return;
     }
-    segments.countLiveBytes(previous.fileNumber(), -previous.length());
+    segments.markDead(previous.fileNumber(), previous.offset(), previous.length());
     long cell = deltas.find(key);
     if (cell != RecordCache.NONE) {
       segments.getSegment(previous.fileNumber()).outdatedBytes -= previous.length();
@@ -127,8 +127,10 @@ final class LogContents {
   void moveDelta(long cell, long newLocation) {
     long oldLocation = deltas.getLocation(cell);
     if (oldLocation != DeltaTable.NO_LOCATION) {
-      segments.countLiveBytes(
-          DeltaTable.getFileNumber(oldLocation), -DeltaTable.getEntryLength(oldLocation));
+      segments.markDead(
+          DeltaTable.getFileNumber(oldLocation),
+          DeltaTable.getOffset(oldLocation),
+          DeltaTable.getEntryLength(oldLocation));
     }
     if (newLocation != DeltaTable.NO_LOCATION) {
       segments.countLiveBytes(

@@ -3,6 +3,7 @@ package io.lineal.store.log;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.store.disk.StoreFile;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ public final class Segment {
   public static final int MAX_BYTES = 1 << 24;
 
   static final String FILE_SUFFIX = ".segment";
+
+  /** The bytes of the file for each bit of {@link #deadMarks}. */
+  private static final int MARK_BYTES = 512;
 
   final int fileNumber;
 
@@ -54,6 +58,12 @@ public final class Segment {
 
   volatile @Nullable StoreFile file;
 
+  /**
+   * Has a bit for the first multiple of {@link #MARK_BYTES} within each dead entry. It saves a walk
+   * most lookups of dead entries.
+   */
+  private final BitSet deadMarks = new BitSet(0);
+
   Segment(int fileNumber, long ordinal, int salt, long createdMillis) {
     this.fileNumber = fileNumber;
     this.ordinal = ordinal;
@@ -72,6 +82,19 @@ public final class Segment {
   /** Returns a number that orders the entries of a store by when they were written. */
   long getAddress(int offset) {
     return ordinal * MAX_BYTES + offset;
+  }
+
+  void markDead(int offset, int length) {
+    int mark = Math.ceilDiv(offset, MARK_BYTES);
+    if (mark * MARK_BYTES < offset + length) {
+      deadMarks.set(mark);
+    }
+  }
+
+  /** Returns false for every live entry, and for some short dead ones. */
+  boolean isMarkedDead(IndexEntry entry) {
+    int mark = Math.ceilDiv(entry.offset(), MARK_BYTES);
+    return mark * MARK_BYTES < entry.offset() + entry.length() && deadMarks.get(mark);
   }
 
   int getSummaryOffset() {

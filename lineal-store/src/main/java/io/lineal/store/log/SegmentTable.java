@@ -42,10 +42,15 @@ final class SegmentTable {
     return requireNonNull(segmentsByFile[fileNumber]);
   }
 
-  /** Counts an entry as live or, if {@code length} is negative, as dead. */
   void countLiveBytes(int fileNumber, int length) {
     getSegment(fileNumber).recordBytes += length;
     recordBytes += length;
+  }
+
+  /** Reverses {@link #countLiveBytes} for the entry at {@code offset}. */
+  void markDead(int fileNumber, int offset, int length) {
+    countLiveBytes(fileNumber, -length);
+    getSegment(fileNumber).markDead(offset, length);
   }
 
   /** Returns the length of all live records' entries. */

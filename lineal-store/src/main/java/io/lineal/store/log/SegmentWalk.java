@@ -133,7 +133,7 @@ final class SegmentWalk {
 
   private List<Summary.Item> selectItems(Segment segment, Summary.Reader items) {
     List<Summary.Item> needed = new ArrayList<>();
-    for (Summary.Item item : takeItems(items)) {
+    for (Summary.Item item : takeItems(segment, items)) {
       if (item.isDelta()) {
         visitor.visitDelta(item.key(), item.entry());
       } else if (item.entry().isRemoval()) {
@@ -149,14 +149,19 @@ final class SegmentWalk {
     return needed;
   }
 
-  private List<Summary.Item> takeItems(Summary.Reader items) {
+  private List<Summary.Item> takeItems(Segment segment, Summary.Reader items) {
     List<Summary.Item> taken = new ArrayList<>();
     List<Key> keys = new ArrayList<>();
     List<Key> deltaKeys = new ArrayList<>();
     int endOffset = items.getEntryOffset() + stepItemCount * READ_BYTES_PER_ITEM;
-    while (taken.size() < stepItemCount && items.hasNext() && items.getEntryOffset() < endOffset) {
-      taken.add(items.next());
-      (taken.getLast().isDelta() ? deltaKeys : keys).add(taken.getLast().key());
+    for (int count = 0;
+        count < stepItemCount && items.hasNext() && items.getEntryOffset() < endOffset;
+        count++) {
+      Summary.Item item = items.next();
+      if (!segment.isMarkedDead(item.entry())) {
+        taken.add(item);
+        (item.isDelta() ? deltaKeys : keys).add(item.key());
+      }
     }
     log.getDeltas().getCells().prefetch(deltaKeys);
     cache.prefetch(keys);
