@@ -39,6 +39,9 @@ public record LogEntry(
   /** It also added {@code exportedSequence}. */
   private static final int DELETION_LIMIT_FORMAT_VERSION = 5;
 
+  /** Earlier versions may have imports by reference (B1). */
+  private static final int FULL_IMPORTS_FORMAT_VERSION = 5;
+
   /** Version 3 added values to a byte of {@link Member}, and 4 a flag of {@link Change}. */
   private static final int MIN_FORMAT_VERSION = 2;
 
@@ -129,6 +132,11 @@ public record LogEntry(
       length += encoding.apply(run).length;
     }
     return length;
+  }
+
+  /** B1: returns false if the entry in {@code bytes} is known to have all its imports. */
+  public static boolean mayOmitImports(byte[] bytes) {
+    return bytes[0] < FULL_IMPORTS_FORMAT_VERSION;
   }
 
   public ChangeReader readChanges() {

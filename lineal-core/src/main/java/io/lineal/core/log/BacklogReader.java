@@ -1,5 +1,6 @@
 package io.lineal.core.log;
 
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
@@ -24,6 +25,7 @@ final class BacklogReader {
   private final Runnable onRead;
   private List<byte[]> entries = List.of();
   private long firstPosition;
+  private long firstCompletePosition;
   private long resumeNanos;
   private boolean reading;
 
@@ -41,7 +43,7 @@ final class BacklogReader {
   long getFirstPosition() {
     // A copy from memory is cheap too, and sends a record once however often it has changed.
     return !replica.store().isFullyCached() && runtime.hasReached(resumeNanos)
-        ? log.getFirstPosition()
+        ? Math.max(log.getFirstPosition(), firstCompletePosition)
         : Long.MAX_VALUE;
   }
 
@@ -65,8 +67,14 @@ final class BacklogReader {
 
   private void handleEntries(long position, List<byte[]> read) {
     reading = false;
+    // B1: a standby that takes a copy would raise its cursor past the missing imports.
+    for (int index = 0; index < read.size(); index++) {
+      if (LogEntry.mayOmitImports(read.get(index))) {
+        firstCompletePosition = position + index + 1;
+      }
+    }
     firstPosition = position;
-    entries = read;
+    entries = position < firstCompletePosition ? List.of() : read;
     onRead.run();
   }
 

@@ -27,9 +27,8 @@ final class ReferenceRelogger {
   /** More imports than one entry holds. Its header has only the sequences at its end. */
   private static final long MAX_ENTRY_IMPORT_COUNT = 1 << 15;
 
-  // The first versions of LogEntry whose writers logged all moves, and all imports, in full.
+  /** The first version of {@link LogEntry} whose writer logged all moves in full. */
   private static final int FULL_MOVES_FORMAT_VERSION = 4;
-  private static final int FULL_IMPORTS_FORMAT_VERSION = 5;
 
   private static final int SWEEP_KEY_COUNT = 256;
 
@@ -116,7 +115,7 @@ final class ReferenceRelogger {
   private void inspectFirstEntry(long position, LogEntry entry) {
     inspectedPosition = position;
     int formatVersion = entry.bytes()[0];
-    mayHaveReferences = formatVersion < FULL_IMPORTS_FORMAT_VERSION;
+    mayHaveReferences = LogEntry.mayOmitImports(entry.bytes());
     mayOmitMoves = formatVersion < FULL_MOVES_FORMAT_VERSION;
     if (mayOmitMoves && walk == null) {
       SequenceVector first = entry.required();
