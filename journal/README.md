@@ -112,6 +112,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Threading and batching in the storage node](threading-and-batching.md)
 - [CPU and allocation on the request path](request-path.md)
 - [Reads off the write path](read-path.md)
+- [The CPU and the bytes of a write](write-path.md)
+- [When a leader waits before it appends](closed-loops.md)
 - [The CPU that a lightly loaded cluster uses](fixed-cost.md)
 - [The fixed CPU cost, and a shard's cycles](event-loop-cycles.md)
 - [The Java client's CPU per read](client-read-path.md)

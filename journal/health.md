@@ -79,7 +79,7 @@ ahead. A backlog larger than the cache evicted them, and from then on each was l
 disk read at a time. That needs slow reads to fall below the write rate, which is plausible at the load average of 50 that the run had.
 
 With a store of 64 records and loads of 20 ms, the simulator shows it every time: 98 of 1,000 changes in 2 s. `KeyPrefetcher` halves
-its window at such a miss and requests the keys again, and applies all 1,000 in that time (`BacklogScenarioTest`). I did not repeat the run on real processes.
+its window at such a miss and requests the keys again, and applies all 1,000 in that time (`BacklogScenarioTest`). I did not repeat the run on real processes. [The factors have changed since](write-path.md#scenarios-that-passed-by-their-seed).
 
 ## When writes stopped reading
 
