@@ -157,6 +157,47 @@ final class FrontendClusterTest {
     }
   }
 
+  /** Each resend reaches another node, and the last one another site. */
+  @Test
+  void resendWithAnIdGetsTheFirstResult() {
+    List<StorageNodeConfig> nodes = cluster.getConfig().getStorageNodes().subList(0, 3);
+    // A loaded machine can outlast a deadline, so the steps are repeated with a new key.
+    List<Object> versions =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptionsMatching(
+                failure -> String.valueOf(failure.getMessage()).matches("(UNKNOWN|REFUSED) .*"))
+            .until(() -> sendToEachNode(nodes), _ -> true);
+
+    assertThat(versions).hasSize(3).containsOnly(versions.getFirst());
+  }
+
+  private static List<Object> sendToEachNode(List<StorageNodeConfig> nodes) {
+    String deadline = Long.toString(System.currentTimeMillis() + 4000);
+    String key = "resent:" + deadline;
+    List<Object> versions = new ArrayList<>();
+    for (StorageNodeConfig node : nodes) {
+      Address address = node.findStandaloneRespAddress().orElseThrow();
+      try (Jedis jedis = new Jedis(address.host(), address.port(), (int) TIMEOUT.toMillis())) {
+        versions.add(
+            jedis.sendCommand(
+                RECORD_SET,
+                key,
+                "IFVERSION",
+                "0",
+                "DEADLINE",
+                deadline,
+                "ID",
+                "x",
+                "FIELDS",
+                "a",
+                "1"));
+        jedis.hset(key, "a", "later");
+      }
+    }
+    return versions;
+  }
+
   /** The counter starts at the other site. One of the nodes reaches its leader by a connection. */
   @Test
   void pipelinedIncrementsOfOneKeyRunInOrder() throws Exception {

@@ -16,15 +16,18 @@ import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.frontend.service.WriteDeadline;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
@@ -171,6 +174,10 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     if (parameters.getText("sites") != null) {
       write = write.withSiteCount((int) parameters.getNumber("sites", 1, 1, node.countSites()));
     }
+    WriteDeadline deadline = parseDeadline(request.message().head().headers());
+    if (deadline != null) {
+      write = records.applyDeadline(request.caller(), key, write, deadline);
+    }
     return records
         .write(request.caller(), key, write, request.session())
         .thenApply(
@@ -183,6 +190,20 @@ record RecordEndpoints(NodeContext node, RecordService records) {
                         })
                     .withVersion(result.version()))
         .exceptionally(failure -> describeFailure(key, failure, json));
+  }
+
+  private static @Nullable WriteDeadline parseDeadline(HttpHeaders headers) {
+    String time = headers.get("Lineal-Deadline");
+    String id = headers.get("Lineal-Write-Id");
+    if (time == null && id == null) {
+      return null;
+    }
+    if (time == null || !time.matches("[0-9]{1,18}")) {
+      throw Problem.ofBadRequest(
+          "invalid_deadline",
+          "Lineal-Deadline must be a Unix time in milliseconds, and Lineal-Write-Id needs it");
+    }
+    return new WriteDeadline(Long.parseLong(time), id);
   }
 
   private static Response describeFailure(Key key, Throwable failure, RecordJson json) {

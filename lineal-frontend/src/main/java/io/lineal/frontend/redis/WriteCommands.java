@@ -2,17 +2,19 @@ package io.lineal.frontend.redis;
 
 import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
 import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.frontend.service.WriteDeadline;
 import io.lineal.protocol.FieldsBuilder;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -83,21 +85,31 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     }
     if (fieldsIndex >= call.getWordCount()) {
       throw Invocation.createSyntaxError(
-          "expected [IFVERSION version] [SITES n] FIELDS field value ...");
+          "expected [IFVERSION version] [SITES n] [DEADLINE time [ID id]] FIELDS field value ...");
     }
     Write write = parseUpdate(call, fieldsIndex + 1);
-    Set<String> options = new HashSet<>();
+    Map<String, Integer> valueIndexes = new HashMap<>();
     for (int index = 2; index < fieldsIndex; index += 2) {
       String option = call.getKeyword(index);
-      if (!options.add(option)) {
+      if (valueIndexes.put(option, index + 1) != null) {
         throw Invocation.createSyntaxError("option " + option + " is repeated");
       }
       write =
           switch (option) {
             case "IFVERSION" -> write.ifVersion(call.getInteger(index + 1));
             case "SITES" -> write.withSiteCount(parseSiteCount(call, index + 1));
+            case "DEADLINE", "ID" -> write;
             default -> throw Invocation.createSyntaxError("unknown option " + option);
           };
+    }
+    Integer deadlineIndex = valueIndexes.get("DEADLINE");
+    Integer idIndex = valueIndexes.get("ID");
+    if (deadlineIndex != null) {
+      String id = idIndex == null ? null : new String(call.getBytes(idIndex), ISO_8859_1);
+      WriteDeadline deadline = new WriteDeadline(call.getInteger(deadlineIndex), id);
+      write = records.applyDeadline(call.caller(), call.getKey(), write, deadline);
+    } else if (idIndex != null) {
+      throw Invocation.createSyntaxError("ID needs a DEADLINE");
     }
     return records
         .write(call.caller(), call.getKey(), write, null)

@@ -25,6 +25,8 @@ public final class LinkedWrite {
       return write;
     }
     isTaken = true;
-    return write.withLink(link);
+    // A write with its caller's ID keeps that, which ends the chain behind it.
+    WriteLink own = write.getLink();
+    return write.withLink(own == null ? link : new WriteLink(own.writeId(), link.predecessorId()));
   }
 }

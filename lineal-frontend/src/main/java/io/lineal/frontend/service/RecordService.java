@@ -189,6 +189,11 @@ public final class RecordService {
                     .withDeadline(nowNanos + timeoutNanos)));
   }
 
+  /** Returns {@code write} with {@code deadline}, or throws its outcome if that has passed. */
+  public Write applyDeadline(Caller caller, Key key, Write write, WriteDeadline deadline) {
+    return deadline.applyTo(write, key, caller.policy().getName(), node.view().getExpiryMillis());
+  }
+
   /** Returns true if every node knows the links and the conditions of this release. */
   public boolean isCurrentFormat() {
     return node.view().getFormatLevel() == FormatLevel.CURRENT;
