@@ -45,6 +45,9 @@ The benchmark's changes, 8% of them whole records, with 17 per origin and entry;
 | Queue bytes per change, from the table | 266 | 257 |
 | Shard CPU, three sites, from the profiles | | 2% less |
 
+An entry's header at five sites has 243 bytes, 147 with LZ4, and 122 without its zero bytes, as it is now stored. At first I left it plain, which is 1% of a full entry.
+But with many partitions an entry has one change, and would have been a third larger than before.
+
 I had expected 10% of the queue's bytes, and got 3%. LZ4 already removed most of a fixed header. The 15 copies cannot go below 3.4 KB with any encoding, and are at 3.9 KB before padding.
 So **5 KB in all needs fewer copies, not a better format.**
 
@@ -64,7 +67,7 @@ record at the old time, and the delta would then revive only some of its fields.
 
 | Option | At most | Why not |
 | --- | --- | --- |
-| A compact header of the entry | 1% of the queue's bytes | It has about 240 bytes, for 85 changes. An entry with few changes is padded to 4 KiB anyway |
+| Omit the membership from most entries | 1% of the queue's bytes with 4 partitions | Any entry can become the first of its log |
 | Reference-counted slices from the socket to the history | 2% of the CPU | Packing halves the bytes of those copies. Buffer ownership would cross the core's interfaces |
 | No validation at standbys | 0.5% | A malformed push would stop the replica |
 | No `Key` and `Change` per apply | Under 1% | An apply is cache misses: the index, the record's directory and the patched values |

@@ -20,9 +20,8 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * <p>A change's header is eight little-endian words: its first 40 bytes, and its record's first 24.
  * The other bytes are its body. Each word is XORed with a prediction, which is mostly the same word
  * of the block's previous change. A packed header is a mask of the words that are then not zero,
- * and for each of those a mask of the bytes that are not zero, and these bytes. If anything lies
- * between the key and the record, its i32 length follows. A change without a record has only the
- * first word.
+ * and those as {@link SparseWords}. If anything lies between the key and the record, its i32 length
+ * follows. A change without a record has only the first word.
  */
 final class ChangePacker {
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
@@ -38,8 +37,7 @@ final class ChangePacker {
   private static final int WORD_COUNT = FIRST_RECORD_WORD + RecordFormat.HEADER_BYTES / Long.BYTES;
 
   private static final int MAX_PACKED_HEADER_BYTES =
-      1 + WORD_COUNT * (1 + Long.BYTES) + Integer.BYTES;
-  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+      1 + WORD_COUNT * SparseWords.MAX_WORD_BYTES + Integer.BYTES;
 
   /** LZ4 expands its input by at most this factor. A header expands by less. */
   private static final int MAX_EXPANSION = 255;
@@ -92,7 +90,7 @@ final class ChangePacker {
       words[index] = predictWord(index, word);
       if (difference != 0) {
         wordMask |= 1 << index;
-        position = packWord(difference, output, position);
+        position = SparseWords.writeWord(difference, output, position);
       }
     }
     output[outputOffset] = (byte) wordMask;
@@ -113,15 +111,6 @@ final class ChangePacker {
   /** The word of the predecessor's sequence is XORed with the change's own sequence instead. */
   private static long predictWord(int index, long previous) {
     return index == SEQUENCE ? previous + 1 : index == AFTER_SEQUENCE ? 0 : previous;
-  }
-
-  private static int packWord(long word, byte[] output, int offset) {
-    long bits = word | word >>> 4;
-    bits |= bits >>> 2;
-    long nonzeroBytes = (bits | bits >>> 1) & LOW_BITS;
-    output[offset] = (byte) Long.compress(nonzeroBytes, LOW_BITS);
-    Bytes.putLong(output, offset + 1, Long.compress(word, nonzeroBytes * 0xff));
-    return offset + 1 + Long.bitCount(nonzeroBytes);
   }
 
   private static int copyBody(Change change, byte[] output, int outputOffset) {
@@ -208,13 +197,8 @@ final class ChangePacker {
       words[AFTER_SEQUENCE] = 0;
       int wordMask = Byte.toUnsignedInt(packed[position++]);
       for (; wordMask != 0; wordMask &= wordMask - 1) {
-        int byteMask = Byte.toUnsignedInt(packed[position++]);
-        int byteCount = Integer.bitCount(byteMask);
-        words[Integer.numberOfTrailingZeros(wordMask)] ^=
-            Long.expand(
-                Bytes.getPartialLong(packed, position, byteCount),
-                Long.expand(byteMask, LOW_BITS) * 0xff);
-        position += byteCount;
+        words[Integer.numberOfTrailingZeros(wordMask)] ^= SparseWords.readWord(packed, position);
+        position += SparseWords.getLength(packed, position);
       }
       requireValid(bodyOffset - offset >= Long.BYTES);
       Bytes.putLong(output, offset, words[0]);

@@ -100,14 +100,22 @@ public record LogEntry(
   }
 
   /**
-   * Returns the encoding that is stored and pushed: the header after its i32 length, then the
-   * packed {@code runs}, from which this entry was created.
+   * Returns the encoding that is stored and pushed: the header's length and the header, as {@link
+   * SparseWords}, then the packed {@code runs}, from which this entry was created.
    */
   public byte[] pack(List<ChangeRun> runs) {
-    ByteSink output =
-        new ByteSink(Integer.BYTES + changesOffset + sumLengths(runs, ChangeRun::packed));
-    output.putInt(changesOffset).put(bytes, 0, changesOffset);
-    runs.forEach(run -> output.put(run.packed()));
+    int wordCount = 1 + Math.ceilDiv(changesOffset, Long.BYTES);
+    byte[] header = new byte[wordCount * SparseWords.MAX_WORD_BYTES];
+    int headerBytes = SparseWords.writeWord(changesOffset, header, 0);
+    for (int offset = 0; offset < changesOffset; offset += Long.BYTES) {
+      long word = Bytes.getPartialLong(bytes, offset, Math.min(changesOffset - offset, Long.BYTES));
+      headerBytes = SparseWords.writeWord(word, header, headerBytes);
+    }
+    ByteSink output = new ByteSink(headerBytes + sumLengths(runs, ChangeRun::packed));
+    output.put(header, 0, headerBytes);
+    for (ChangeRun run : runs) {
+      output.put(run.packed());
+    }
     return output.finish();
   }
 
@@ -117,12 +125,19 @@ public record LogEntry(
    * @throws RuntimeException if {@code packed} is malformed
    */
   public static byte[] unpack(byte[] packed) {
-    int headerBytes = Bytes.getInt(packed, 0);
-    Limits.checkRange("an entry's header length", headerBytes, 0, packed.length - Integer.BYTES);
-    byte[] bytes =
-        ChangePacker.unpack(
-            packed, Integer.BYTES + headerBytes, headerBytes, PartitionLog.MAX_ENTRY_BYTES);
-    System.arraycopy(packed, Integer.BYTES, bytes, 0, headerBytes);
+    long headerLength = SparseWords.readWord(packed, 0);
+    long maxLength = Math.min((long) Long.BYTES * packed.length, PartitionLog.MAX_ENTRY_BYTES);
+    Limits.checkRange("an entry's header length", headerLength, 0, maxLength);
+    int headerBytes = (int) headerLength;
+    byte[] header = new byte[headerBytes + Long.BYTES];
+    int position = SparseWords.getLength(packed, 0);
+    for (int offset = 0; offset < headerBytes; offset += Long.BYTES) {
+      Bytes.putLong(header, offset, SparseWords.readWord(packed, position));
+      position += SparseWords.getLength(packed, position);
+    }
+    Limits.checkRange("the end of an entry's header", position, 0, packed.length);
+    byte[] bytes = ChangePacker.unpack(packed, position, headerBytes, PartitionLog.MAX_ENTRY_BYTES);
+    System.arraycopy(header, 0, bytes, 0, headerBytes);
     return bytes;
   }
 

@@ -22,6 +22,9 @@ class ChangePackerTest {
   private static final String STORED_BLOCK =
       "a8000000280000002000000020000000fb41540603ec133e505c18a301010101070388130301012603ec1303ef1e010ff100757365723a3001000d000000010001060001140015311400500000000101";
 
+  private static final String STORED_ENTRY_HEADER =
+      "01f303050102020203020402050205000000000004050000000000000000000000400500000000000000";
+
   private final Random random = new Random();
 
   @Property(seed = "1", tries = 500)
@@ -70,6 +73,16 @@ class ChangePackerTest {
     ChangeRun run = createUpdates(100).pack();
 
     assertThat(run.packed().length).isLessThan(run.changes().length / 5);
+  }
+
+  @Test
+  void storedEntryIsRead() {
+    List<ChangeRun> runs = List.of(createUpdates(2).pack());
+    Membership membership = Membership.createInitial(0, SiteSet.ofFirst(5));
+    LogEntry entry = LogEntry.create(1, 2, 3, 4, 5, new SequenceVector(5), membership, runs);
+
+    assertThat(LogEntry.unpack(HexFormat.of().parseHex(STORED_ENTRY_HEADER + STORED_BLOCK)))
+        .isEqualTo(entry.bytes());
   }
 
   @Test
