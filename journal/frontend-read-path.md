@@ -254,3 +254,14 @@ Two changes were made together, and were not timed apart. By the profile, each i
   A reply now changes threads before anything else, so a connection's state needs no lock.
 
 What remains is flat. The kernel takes 37%, nearly all for one `recv` and one `send`, which includes the loopback delivery; Valkey pays the same. Then come the encoder with 5%, the fence checks with 5%, clock reads with 3%, and Netty's buffers and promises.
+
+On an idle 32-core machine, one run each, with the fence check and all other changes of that time:
+
+| | 0.2.1 | After | Goal |
+| --- | --- | --- | --- |
+| Reads/s, 48 connections | 6,420 | 38,644 | 40,000, or 0.8 times Valkey's 62,114 |
+| Reads/s for each core, 1,024 connections | 30,465 | 39,604 | Twice as many |
+| Writes/s, 48 connections | 6,443 | 31,641 | Three times as many |
+
+Both read goals were missed. The first was bound by the longest pause between two fence checks: 48 connections in 1.2 ms are 40,000 reads/s.
+The second needs 16 µs for a read, with the queue nodes' share, which is what Valkey takes at its 62,000 reads/s on one thread, with no fence check.
