@@ -55,6 +55,8 @@ guard was then removed in turn, with those reads in every seed:
 
 The last two overlap, and I found no run that needs either alone. They stay, because each costs one comparison.
 
+With all guards, 1,000 further seeds with takeovers and 1,000 with purges and prefixes had no stale `LATEST` read. Three of the latter failed at a standby. The one that I traced was bug 400.
+
 ## Cost
 
 On five sites and an idle 32-core machine, `default-reads.toml` took 12.4 server cores at 600,000 operations/s. Remote reads took the round trip plus 10.5 ms at the median, and

@@ -53,8 +53,8 @@ The figures are from `peak.toml` at 600,000 operations/s, on five sites with 20 
 | Shards work in cycles, and are answered on their own CPU; other changes too | 13.4 | 1.45, and 1.6 waiting | 6.1 ms |
 
 **Wrong guess: the pause.** It was 0.2 ms for each caller beyond the first, and I expected a busy shard to reach its maximum of 1.2 ms. The cost shows
-that it did not. A caller is a pass of the event loop, not a read, and short rounds collect one or two passes, so no pause is a stable state too. The shard's own cycle now paces a busy shard, and the
-pause applies only to the others.
+that it did not. A caller is a pass of the event loop, not a read, and short rounds collect one or two passes, so no pause is a stable state too. The shard's own cycle now paces a busy shard. That left the
+pause only the closed loops, which it can only slow, so it was deleted: with it, 48 unpipelined Redis connections got 38,644 reads/s, just below 48 per 1.2 ms.
 
 **Wrong guess: a round is cheap.** The estimate was one core in all, at a round per 2 ms. A round has four messages, and each woke a halted virtual CPU.
 A model in C, with two echo processes and one client, cost 52 to 57 us per round when all three ran on one CPU, including the client's sleep.

@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that is late, another round asks all nodes. Confined to the thread of its {@link Network}.
  */
 public final class FenceChecker {
-  private enum State {
-    IDLE,
-    PAUSING,
-    AWAITING_VOTES
-  }
-
   /** {@code askedChecks} are those in the node's request of the last round. */
   private record Voter(NodeLink link, List<FenceCheck> askedChecks) {}
 
@@ -38,7 +32,7 @@ public final class FenceChecker {
   private final Runnable cycleTask = this::handleCycleStart;
   private final Runnable retryTask = this::retryRound;
   private final NodeLinks links;
-  private final FenceCheckPacer pacer = new FenceCheckPacer();
+  private final RetryDelay retryDelay = new RetryDelay();
 
   /** A callback may add and remove elements during an iteration. */
   private final List<FenceCheck> checks = new CopyOnWriteArrayList<>();
@@ -48,8 +42,8 @@ public final class FenceChecker {
   /** The nodes of {@link #checks}, in the order in which they are asked. */
   private final List<Voter> voters = new ArrayList<>();
 
-  private State state = State.IDLE;
-  private Network.@Nullable Timer timer;
+  /** Null unless a round that was sent awaits votes. */
+  private Network.@Nullable Timer retryTimer;
 
   /** Never reused, so that a late reply cannot confirm a later caller. */
   private long lastRound;
@@ -100,28 +94,13 @@ public final class FenceChecker {
 
   /** Returns the number of a round that has not been sent yet, and will be. */
   long requestRound() {
-    boolean isFirstCall = pacer.recordCall();
-    if (loop.isPaced()) {
+    if (loop.isPaced() || retryTimer == null) {
       queueCycleTask();
-    } else if (state == State.IDLE) {
-      startPause();
-    } else if (state == State.AWAITING_VOTES && isFirstCall && pacer.isRetryAfterMaxPause()) {
-      // A long round trip, or another ledger's failed ensemble, must not hold this caller back.
-      setState(state, pacer.getRemainingMaxPause(network.getNanos()), retryTask);
+    } else if (requestedRound <= lastRound && retryDelay.isTooLongForNewCaller()) {
+      awaitVotes(retryDelay.getRemainingDelayForNewCaller(network.getNanos()));
     }
     requestedRound = lastRound + 1;
     return requestedRound;
-  }
-
-  /** The pause of a paced loop replaces that of the {@link #pacer}. */
-  private void startPause() {
-    Duration pause = pacer.getRemainingPause(network.getNanos());
-    if (cycleTaskQueued || pause.isZero()) {
-      setState(State.PAUSING);
-      queueCycleTask();
-    } else {
-      setState(State.PAUSING, pause, () -> sendRound(false));
-    }
   }
 
   private void queueCycleTask() {
@@ -133,35 +112,30 @@ public final class FenceChecker {
 
   private void handleCycleStart() {
     cycleTaskQueued = false;
-    if (state != State.AWAITING_VOTES) {
+    if (retryTimer == null) {
       sendRound(false);
     } else if (requestedRound > lastRound) {
       retryRound();
     }
   }
 
-  private void setState(State next) {
-    cancelTimer();
-    state = next;
-    loop.setReplyAwaited(next == State.AWAITING_VOTES);
+  private void awaitVotes(Duration timeout) {
+    stopAwaitingVotes();
+    loop.setReplyAwaited(true);
+    retryTimer = network.schedule(timeout, retryTask);
   }
 
-  private void setState(State next, Duration timeout, Runnable onTimeout) {
-    setState(next);
-    timer = network.schedule(timeout, onTimeout);
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
+  private void stopAwaitingVotes() {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      retryTimer = null;
+      loop.setReplyAwaited(false);
     }
   }
 
   private void sendRound(boolean asksAllNodes) {
-    cancelTimer();
     if (getAwaitedRound() == Long.MAX_VALUE) {
-      setState(State.IDLE);
+      stopAwaitingVotes();
       return;
     }
     lastRound++;
@@ -178,8 +152,8 @@ public final class FenceChecker {
         voter.link().trySend(createRequest(voter.askedChecks()));
       }
     }
-    pacer.recordRound(network.getNanos(), asksAllNodes);
-    setState(State.AWAITING_VOTES, pacer.getRetryDelay(), retryTask);
+    retryDelay.recordRound(network.getNanos(), asksAllNodes);
+    awaitVotes(retryDelay.getDelay());
   }
 
   private void addRequests(FenceCheck check, boolean asksAllNodes) {
@@ -208,7 +182,7 @@ public final class FenceChecker {
 
   private void retryRound() {
     voters.sort(Comparator.comparing(this::isLate));
-    pacer.recordRetry();
+    retryDelay.recordRetry();
     sendRound(true);
   }
 
@@ -228,12 +202,11 @@ public final class FenceChecker {
       }
     }
     long awaitedRound = getAwaitedRound();
-    if (state == State.AWAITING_VOTES && awaitedRound > lastRound) {
-      pacer.recordConfirmation(network.getNanos());
-      if (awaitedRound == Long.MAX_VALUE) {
-        setState(State.IDLE);
-      } else {
-        startPause();
+    if (retryTimer != null && awaitedRound > lastRound) {
+      retryDelay.recordConfirmation(network.getNanos());
+      stopAwaitingVotes();
+      if (awaitedRound != Long.MAX_VALUE) {
+        queueCycleTask();
       }
     }
   }
@@ -254,7 +227,7 @@ public final class FenceChecker {
     @Override
     public void handleLinkChange(NodeLink link) {
       checks.forEach(check -> check.handleLinkChange(link));
-      if (state == State.AWAITING_VOTES) {
+      if (retryTimer != null) {
         sendRound(true);
       }
     }
