@@ -19,7 +19,7 @@ CPU time per thread from `schedstat`, and async-profiler, for three sites on the
 | Compilers, in the first minutes | 0.25 | 0.62 |
 | All others: ZooKeeper, collectors, monitoring, front ends, store threads | 0.22 | 0.24 |
 
-So threads and timers are a small part. The cost is per message: a shard made 1,900 passes a second, at 94 us each, and served five operations in one.
+So threads and timers are about a sixth of it at five sites. The cost is per message: a shard made 1,900 passes a second, at 94 us each, and served five operations in one.
 
 | Share of a shard's time at 120,000/s | |
 | --- | --- |
@@ -71,10 +71,9 @@ Cycles limit a client that awaits each reply to one request per cycle. A shard c
 
 The first version tried every second. That would have put the slot without cycles, 4% of the time, into the p99 of a shard that needs them.
 
-## Wrong guesses
+## A mistake
 
-- I expected timers, ZooKeeper and monitoring to be a third of the fixed cost. They are under a tenth of it.
-- The first build with cycles took 3.7 cores instead of 2.2. Netty's `delayNanos` takes `System.nanoTime`, but its deadlines count from the process's start, so the loop never slept.
+The first build with cycles took 3.7 cores instead of 2.2. Netty's `delayNanos` takes `System.nanoTime`, but its deadlines count from the process's start, so the loop never slept.
 
 ## What stands in the way
 
