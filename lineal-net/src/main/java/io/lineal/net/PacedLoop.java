@@ -17,6 +17,14 @@ public interface PacedLoop {
   void runAtCycleStart(Runnable task);
 
   /**
+   * Runs {@code task} once this cycle's replies have been written, so that it does not delay them.
+   * If the loop is not paced, it runs inside this call. Tasks run in the order of the calls.
+   */
+  default void runAfterReplies(Runnable task) {
+    task.run();
+  }
+
+  /**
    * While {@code awaited} is true, the loop wakes for input, and holds its output for one cycle.
    */
   void setReplyAwaited(boolean awaited);

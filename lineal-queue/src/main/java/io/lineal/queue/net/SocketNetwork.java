@@ -158,6 +158,23 @@ public final class SocketNetwork implements Network {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, LedgerMessage message) {
+      if (message instanceof LedgerMessage.AddResult && loop instanceof PacedLoop paced) {
+        // A commit is followed by the apply of its entry, for which no read should wait.
+        paced.runAfterReplies(() -> deliverLate(message));
+      } else {
+        deliverMessage(message);
+      }
+    }
+
+    private void deliverLate(LedgerMessage message) {
+      try {
+        deliverMessage(message);
+      } catch (RuntimeException e) {
+        closeLater(e.toString());
+      }
+    }
+
+    private void deliverMessage(LedgerMessage message) {
       if (!closed) {
         listener.handleMessage(message);
       }

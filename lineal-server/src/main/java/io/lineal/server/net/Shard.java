@@ -32,6 +32,7 @@ public final class Shard extends SingleThreadIoEventLoop
   final ChunkPool chunks = new ChunkPool();
 
   private final Deque<Runnable> cycleTasks = new ArrayDeque<>();
+  private final Deque<Runnable> lateTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> delayedOutputs = new ArrayDeque<>();
   private final Map<Class<?>, Object> sharedObjects = new HashMap<>();
   private final PacingPolicy policy;
@@ -49,6 +50,7 @@ public final class Shard extends SingleThreadIoEventLoop
   private boolean paced;
   private boolean startsCycle;
   private boolean replyAwaited;
+  private boolean replyArrived;
 
   /** True from the start of a cycle until its output has been written. */
   private boolean flushDue;
@@ -130,18 +132,18 @@ public final class Shard extends SingleThreadIoEventLoop
    * Like {@link #runAfter}, but it interrupts the sleep between two cycles. Only for this thread.
    */
   public void runExactlyAfter(long delayNanos, Runnable task) {
-    runAfter(delayNanos, task);
+    var _ = schedule(() -> safeExecute(task), delayNanos, NANOSECONDS);
     long nowNanos = System.nanoTime();
     if (exactNanos - nowNanos <= 0 || exactNanos - nowNanos > delayNanos) {
       exactNanos = nowNanos + delayNanos;
     }
   }
 
-  /** Runs {@code task} after {@code delayNanos}, or up to a cycle later. */
+  /** Runs {@code task} after {@code delayNanos}, or up to two cycles later. */
   @Override
   public void runAfter(long delayNanos, Runnable task) {
     // A scheduled task's exception would go only to its future.
-    var _ = schedule(() -> safeExecute(task), delayNanos, NANOSECONDS);
+    var _ = schedule(() -> runAfterReplies(task), delayNanos, NANOSECONDS);
   }
 
   /** Runs {@code task} until shutdown. Runs that were missed during a pause are not made up. */
@@ -187,7 +189,17 @@ public final class Shard extends SingleThreadIoEventLoop
   }
 
   @Override
+  public void runAfterReplies(Runnable task) {
+    if (paced || !lateTasks.isEmpty()) {
+      lateTasks.add(task);
+    } else {
+      safeExecute(task);
+    }
+  }
+
+  @Override
   public void setReplyAwaited(boolean awaited) {
+    replyArrived |= replyAwaited && !awaited;
     replyAwaited = awaited;
   }
 
@@ -226,22 +238,38 @@ public final class Shard extends SingleThreadIoEventLoop
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
     runQueuedTasks(deferredTasks);
+    if (paced && replyArrived) {
+      // A reply reaches its readers in two steps. After a write between them, they would need
+      // another.
+      runQueuedTasks(deferredTasks);
+    }
+    replyArrived = false;
     if (!paced || startsCycle) {
       startsCycle = false;
       runQueuedTasks(cycleTasks);
-      if (!paced || nextCycleNanos - delayedFlushNanos >= DELAYED_FLUSH_NANOS) {
-        delayedFlushNanos = nextCycleNanos;
-        flushOutputs(delayedOutputs);
-      }
       if (!paced || flushDue) {
-        flushOutputs(unflushedOutputs);
+        finishCycle();
       }
-      flushDue = true;
+      flushDue = paced;
     }
-    if (flushDue && !replyAwaited) {
-      // A deferred task may be the next step of answering a reply.
+    if (!paced || replyAwaited) {
+      return;
+    }
+    if (flushDue) {
+      finishCycle();
       flushDue = !deferredTasks.isEmpty();
-      flushOutputs(unflushedOutputs);
+    } else {
+      runQueuedTasks(lateTasks);
+    }
+  }
+
+  private void finishCycle() {
+    flushOutputs(unflushedOutputs);
+    runQueuedTasks(lateTasks);
+    flushOutputs(unflushedOutputs);
+    if (!paced || nextCycleNanos - delayedFlushNanos >= DELAYED_FLUSH_NANOS) {
+      delayedFlushNanos = nextCycleNanos;
+      flushOutputs(delayedOutputs);
     }
   }
 
@@ -264,6 +292,9 @@ public final class Shard extends SingleThreadIoEventLoop
         || !deferredTasks.isEmpty()
         || (paced
             ? startsCycle
-            : !unflushedOutputs.isEmpty() || !delayedOutputs.isEmpty() || !cycleTasks.isEmpty());
+            : !unflushedOutputs.isEmpty()
+                || !delayedOutputs.isEmpty()
+                || !cycleTasks.isEmpty()
+                || !lateTasks.isEmpty());
   }
 }

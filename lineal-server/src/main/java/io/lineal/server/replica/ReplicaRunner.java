@@ -262,7 +262,17 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. */
   public void submitMessage(int node, Message message, Consumer<byte[]> returnPath) {
-    shard.dispatch(() -> scheduler.runGuarded(() -> handleMessage(node, message, returnPath)));
+    Runnable task = () -> scheduler.runGuarded(() -> handleMessage(node, message, returnPath));
+    shard.dispatch(isReplication(message) ? () -> shard.runAfterReplies(task) : task);
+  }
+
+  /** Returns true for the messages of the stream lane, which stay in order among themselves. */
+  private static boolean isReplication(Message message) {
+    return message instanceof Message.Push
+        || message instanceof Message.StreamBatch
+        || message instanceof Message.Heartbeat
+        || message instanceof Message.Handover
+        || message instanceof Message.DigestRequest;
   }
 
   private void handleMessage(int node, Message message, Consumer<byte[]> returnPath) {

@@ -12,7 +12,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +72,22 @@ final class PacedShardTest {
           shard.runExactlyAfter(10_600_000, () -> exact.complete(inexact.isDone()));
         });
     assertThat(exact.join()).isTrue();
+  }
+
+  @Test
+  void runsLateTasksInOrderAfterTheCycleTasksEvenIfAReplyNeverArrives() {
+    List<String> events = new ArrayList<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    shard.runAfter(
+        5_000_000,
+        () -> {
+          shard.setReplyAwaited(true);
+          shard.runAfterReplies(() -> events.add("first"));
+          shard.runAfterReplies(() -> events.add("second"));
+          shard.runAfterReplies(() -> result.complete(events));
+          shard.runAtCycleStart(() -> events.add("cycle"));
+        });
+    assertThat(result.join()).containsExactly("cycle", "first", "second");
   }
 
   /** The second connection overwrites the receive buffer while the first has a partial frame. */
