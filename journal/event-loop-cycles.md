@@ -57,6 +57,21 @@ Two periods of one mode differ by up to 14%, so only the trend is certain: about
 - **Not awaiting the round at all,** and collecting it at the next cycle, had a quarter fewer wake-ups, but saved nothing beyond the timers (1.62). It adds a cycle to each read.
 
 A second run on the idle machine, of these last three, showed equal wake-ups for cycles of 500 and 1,200 us. Its switch cannot have worked, and I did not find why.
+Set in the configuration instead, those lengths gave 3,400 and 2,200 context switches a second per pinned shard on the busy machine.
+
+## The order within a cycle
+
+A cycle first did everything that had arrived, and then sent its round. So its reads waited for pushes, commits, stream batches and timers, which now follow the replies.
+A verdict also reached its reads in two deferred tasks, with a write between them, so holding `ANY` replies had not saved the second write.
+
+Wall-clock latency means nothing on the busy machine, so I took the thread's CPU time from a cycle's start to the write of its confirmed reads. The modes took turns of 300 ms at two sites and 140,000/s, with 14% writes,
+at a load average of over 100, which made cycles long. The figures are means over eight shards:
+
+| | Median, us | p90 | p99 | Writes per cycle |
+| --- | --- | --- | --- | --- |
+| Before | | | | 1.05 |
+| Both tasks before the write | 380 | 1,113 | 3,199 | 0.98 |
+| And replication and timers after it | 301 | 918 | 2,618 | 0.97 |
 
 ## Closed loops
 

@@ -265,3 +265,27 @@ On an idle 32-core machine, one run each, with the fence check and all other cha
 
 Both read goals were missed. The first was bound by the longest pause between two fence checks: 48 connections in 1.2 ms are 40,000 reads/s.
 The second needs 16 µs for a read, with the queue nodes' share, which is what Valkey takes at its 62,000 reads/s on one thread, with no fence check.
+
+## The default HTTP read
+
+The goals were 30,000 reads/s from 48 unpipelined connections, and twice 0.2.1's rate per core at saturation. One site, two storage nodes with two threads each, `wrk` on both nodes, and 2 KB records.
+
+On an idle 32-core machine, the fence check, the changes for Redis and the first step below gave these, in one run of each build. Cores are those of the storage and queue nodes.
+
+| Connections | 0.2.1 | Then |
+| --- | --- | --- |
+| 48 | 6,543/s | 35,416/s |
+| 1,024 | 21,578/s per core | 28,811/s per core |
+
+On a busy machine, one build took from 35 to 65 us a read, depending on the other load. So the steps were compared by profiles, as all samples of the serving threads over those of the response's `send`, which no step changes. One profile each:
+
+| Step | Ratio |
+| --- | --- |
+| With the fence check | 6.2 |
+| The changes for Redis, and fewer objects: one stage in place of four, constant header lines, no stream for the token, no parsing of an unchanged `Host` | 5.2 |
+| Each shard reads from other nodes through a client of its own. Half of the reads had changed threads twice for that | 4.9 |
+
+A response is now also written as soon as it is encoded. With 256 connections on a thread, its buffer had left the CPU's cache before. That was not timed by itself.
+
+Twice the rate needs a ratio near 3.5. The kernel takes about a third, and the rest is flat: 7% each for the JSON and the dispatch, 5% for Netty's decoder, and 6% for the pipeline's bookkeeping, all with cold caches.
+The next design would be a handler for plain `GET`s that parses the bytes itself and renders from the cache into the socket's buffer. It was not built, because it is a second copy of the rules for origins, identities, tokens and budgets.
