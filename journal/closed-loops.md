@@ -24,6 +24,13 @@ pause would do, and one partition cannot find that out. If it alone pauses, the 
 The evidence is the number of requests that the period's rate predicts for the silence at the end of that interval. Leaders agree on the interval by the wall clock.
 On machines whose clocks differ by more than a millisecond or two, a closed loop may keep its pauses; that was not measured.
 
+Writes per second from 48 unpipelined connections, on an idle 32-core machine, one run each. The later build has other changes too, but before it the pause alone set the rate.
+
+| | 0.2.1 | With the probe |
+| --- | --- | --- |
+| Redis | 6,443 | 31,641 |
+| HTTP | 6,505 | 26,861 |
+
 The price: a closed loop is recognized after about 0.8 s, and then loses 3% to the probes. One in 130 of its writes waits up to 8 ms.
 
 ## Two mistakes

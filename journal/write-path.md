@@ -49,6 +49,7 @@ An entry's header at five sites has 243 bytes, 147 with LZ4, and 122 without its
 But with many partitions an entry has one change, and would have been a third larger than before.
 
 I had expected 10% of the queue's bytes, and got 3%. LZ4 already removed most of a fixed header. The 15 copies cannot go below 3.4 KB with any encoding, and are at 3.9 KB before padding.
+With this and the store's deltas, `peak.toml` at five sites and 600,000/s wrote 6,694 bytes per write to disk and 1,169 to the WAN, in one run of 215 s on an idle machine. 0.2.1 wrote 7,776 and 2,185 in a shorter one.
 So **5 KB in all needs fewer copies, not a better format.**
 
 ## The master reads only the directory
@@ -59,6 +60,10 @@ and the overlay keeps the delta until a second write of the key needs the result
 ## Updates of records that expire
 
 Each logged the whole record, so 100 increments a second of a 500 KB record throttled its partition. An update that keeps the expiry time is now a delta, which repeats that time.
+On real processes, the median write to the partition's other keys took 167 times as long as beside a record without an expiry time, and now takes 3.7 ms against 3.4.
+
+The feed has such an update as it is logged. The Java client of 0.2.1 gets its fields right, but `applyTo` returns a record whose `getExpiryTime` throws. A flag in the pull could
+refuse that client instead, but nodes of 0.2.1 would reject or misread the flag, and consumers that never use `applyTo` would stop too. So it is an upgrade step.
 
 A write that changes the time still logs the whole record. I had built it as a delta too. But a feed's consumer, or a restore that is resumed with a later increment, may have dropped the
 record at the old time, and the delta would then revive only some of its fields.
@@ -68,6 +73,8 @@ record at the old time, and the delta would then revive only some of its fields.
 | Option | At most | Why not |
 | --- | --- | --- |
 | Omit the membership from most entries | 1% of the queue's bytes with 4 partitions | Any entry can become the first of its log |
+| LZ4 HC at level 3, now that a change is compressed once | 7 bytes per change | It takes 3.7 us instead of 0.9. Level 2 saves 1 byte |
+| A directory of fields with one-byte lengths, before the values | 4 bytes per change | A second encoding of fields, for 60 bytes per write |
 | Reference-counted slices from the socket to the history | 2% of the CPU | Packing halves the bytes of those copies. Buffer ownership would cross the core's interfaces |
 | No validation at standbys | 0.5% | A malformed push would stop the replica |
 | No `Key` and `Change` per apply | Under 1% | An apply is cache misses: the index, the record's directory and the patched values |
