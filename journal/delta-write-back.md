@@ -94,6 +94,9 @@ Making the cache the only holder of a delta's fields turned a harmless shortcut 
 **A restart is slower in the cached case**, by 8 to 14% of its CPU time in three pairs (22% in one with an interval of 30 s), and by a read of half of the files. A flush mixes deltas and whole records, so the deltas' 34 MB are spread over them.
 Beyond memory, evictions and short flush steps had scattered deltas in the same way, and a restart read 197 MB. Longer runs, and letting an evicted record's delta wait for its flush, brought that to 127.
 
+One site of two storage nodes ran `dense-site.toml` at 20,000 operations/s on 100,000 records, once all cached and once with a cache of 40 MiB, while a node was killed and restarted three times.
+In each run every answer was right, and `verify` found no difference among 102,000 keys. With the load of 256 partitions of the main job, the benchmark writes 264 bytes per write, where whole records took 333.
+
 ## What stands in the way
 
 **200 bytes in the cached case.** The three designs above end between 250 and 300. Time is the stronger lever: an interval of 30 s gives 209. `queue.retention_size` counts a change at its 560 bytes before compression, about twice what the

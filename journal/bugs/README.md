@@ -256,6 +256,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [393](393-scan-pattern-blocks-handshakes.md) | One client's SCAN pattern stopped all TLS handshakes | fixed |
 | [394](394-hset-changes-a-string.md) | HSET turned a string into a hash | fixed |
 | [400](400-standby-passes-imports-by-reference.md) | A standby's copy passed imports that its leader had read by reference | fixed |
+| [410](410-warm-up-misses-cleaned-records.md) | The warm-up missed the records that the cleaner moved meanwhile | fixed |
+| [411](411-many-partitions-exceed-checked-memory.md) | With hundreds of partitions, a node used gigabytes more memory than it checked at its start | fixed |
 | [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
 | [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
 | [430](430-retired-site-blocks-its-takeover.md) | A site that a takeover had retired could not be taken over after the cut ended | fixed |

@@ -148,6 +148,26 @@ final class StoreEngineTest {
     assertThatThrownBy(() -> store.find(key)).hasMessageContaining("closed");
   }
 
+  /** With pages of 256 KiB, the size classes of these stores would take about 700 MiB. */
+  @Test
+  void manyPartitionsTakeLittleMemoryBeyondTheirRecords() throws IOException {
+    int slotCount = Slots.COUNT / 64;
+    for (int partition = 0; partition < 64; partition++) {
+      PartitionStore store =
+          openPartition(partition, partition * slotCount, (partition + 1) * slotCount);
+      int length = 32;
+      for (int index = 0; length < 8000; index++) {
+        Key key = createKey(index);
+        if (key.getSlot() / slotCount == partition) {
+          store.put(key, createRecord(key, 1, length), 0, length);
+          length += length / 8;
+        }
+      }
+    }
+
+    assertThat(fixture.engine.getAllocatedBytes()).isLessThanOrEqualTo(CACHE_BYTES + (48 << 20));
+  }
+
   private PartitionStore openPartition(int partition, int firstSlot, int endSlot)
       throws IOException {
     return fixture.engine.open(
