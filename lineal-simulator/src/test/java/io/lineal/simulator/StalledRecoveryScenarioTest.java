@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition.State;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Operation;
@@ -39,6 +40,9 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
     cluster.siteChanger.removeSite(2);
     liveness.checkSitesServing();
     int informedSite = cluster.siteChanger.addSite(1);
+    // The informed site takes the only admission (A3), and gets no record.
+    cluster.network.stallStreams(/* sourceSite= */ 0, informedSite, 10 * RECOVERY_TIMEOUT);
+    waitUntil(() -> cluster.timelines.getOwnMember(informedSite).phase() == Member.Phase.COPYING);
     int uninformedSite = cluster.siteChanger.addSite(1);
     Runnable heal =
         cluster.network.cutLinks(
