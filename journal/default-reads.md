@@ -55,12 +55,13 @@ guard was then removed in turn, with those reads in every seed:
 
 The last two overlap, and I found no run that needs either alone. They stay, because each costs one comparison.
 
-With all guards, 1,000 further seeds with takeovers and 1,000 with purges and prefixes had no stale `LATEST` read. Three of the latter failed at a standby. The one that I traced was bug 400.
+With all guards, 3,000 further seeds had no stale `LATEST` read: 1,000 with takeovers, 1,000 with purges and prefixes, 500 with rebuilds and 500 with both takeovers and rebuilds.
+Three of them failed at a standby, with imports by reference. The one that I traced was bug 400.
 
 ## Cost
 
 On five sites and an idle 32-core machine, `default-reads.toml` took 12.4 server cores at 600,000 operations/s. Remote reads took the round trip plus 10.5 ms at the median, and
-plus 22 ms at p99. `peak.toml` took 13.1 and 13.4 cores with builds that were up to half an hour older, on hosts that differ by 15%. So these single runs suggest a ratio near 1, and do not measure it.
+plus 22 ms at p99. `peak.toml` took 13.1 cores with a slightly older build, and 11.7 with a slightly newer one, on hosts that differ by 15%. So these single runs suggest a ratio near 1, and do not measure it.
 
 A profile of three sites at 80,000 operations/s, on a busy machine, gives the cost per remote read:
 

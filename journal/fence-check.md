@@ -51,6 +51,7 @@ The figures are from `peak.toml` at 600,000 operations/s, on five sites with 20 
 | 0.2.1, a commit per round | 11.1 | | 13.6 ms |
 | A check as soon as the last has ended, with a pause that grew with its callers | 16.5 | 2.0 cores, and 2.8 waiting for a CPU | 7.5 ms |
 | Shards work in cycles, and are answered on their own CPU; other changes too | 13.4 | 1.45, and 1.6 waiting | 6.1 ms |
+| Less code per message (below); other changes too | 11.7 | Not recorded | 3.6 ms |
 
 **Wrong guess: the pause.** It was 0.2 ms for each caller beyond the first, and I expected a busy shard to reach its maximum of 1.2 ms. The cost shows
 that it did not. A caller is a pass of the event loop, not a read, and short rounds collect one or two passes, so no pause is a stable state too. The shard's own cycle now paces a busy shard. That left the
@@ -60,7 +61,7 @@ pause only the closed loops, which it can only slow, so it was deleted: with it,
 A model in C, with two echo processes and one client, cost 52 to 57 us per round when all three ran on one CPU, including the client's sleep.
 The busy machine on which it ran had no idle CPU, so it could not show the other case. It did show that a shorter scheduler slice changed nothing there.
 
-So a shard on the queue node's machine is answered by a thread on the shard's own CPU, which `SO_INCOMING_CPU` reveals. The two changes of the last row were timed only together. This helps only where queue and storage nodes
+So a shard on the queue node's machine is answered by a thread on the shard's own CPU, which `SO_INCOMING_CPU` reveals. The two changes of the third row were timed only together. This helps only where queue and storage nodes
 share a machine and the shards stay on their CPUs. Requests from other machines share one thread, which answers many per wake-up; that is not measured.
 
 A profile of the answering thread (39 us per round of two messages, on a busy machine) had 41% in system calls. The rest was spread over Netty's loop, pipeline
