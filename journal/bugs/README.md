@@ -167,6 +167,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [201](201-resumed-queue-node-is-ready.md) | A resumed queue node is ready without a quorum | fixed |
 | [202](202-full-journals-stop-a-site.md) | A site whose journals have filled never accepts writes again | fixed |
 | [203](203-direct-io-fallback.md) | The journal falls back to the page cache after any error | refuted |
+| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | partly fixed |
 | [204](204-minority-of-large-queue-loses-log.md) | A minority of five or more queue nodes can hold most copies of a log | fixed |
 | [205](205-zookeeper-keeps-500-large-changes.md) | ZooKeeper's last 500 changes can fill a queue node's heap | fixed |
 | [207](207-drain-keeps-dead-holder.md) | A drain shrinks logs onto a dead queue node | fixed |
@@ -178,7 +179,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [213](213-hdel-deletes-for-restricted-identity.md) | An identity with excluded fields deleted a record with `HDEL` | fixed |
 | [214](214-partial-token-list.md) | A 431 returned a token that covered only some of the request's | fixed |
 | [215](215-write-follows-refused-retry.md) | A pipelined write ran after a refused retry to its key | fixed |
-| [217](217-one-connection-takes-all-buffers.md) | One connection's reads got those of others refused | fixed |
 | [218](218-scan-skips-cluster-check.md) | A client of another cluster could scan, pull and send admin commands | fixed |
 | [220](220-last-entry-keeps-erased-values.md) | The last entry of an idle log was never trimmed | fixed |
 | [221](221-feed-counts-idle-time-as-outage.md) | `ChangeFeed` counted its consumer's idle time as an outage | fixed |
@@ -261,6 +261,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
 | [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
 | [430](430-retired-site-blocks-its-takeover.md) | A site that a takeover had retired could not be taken over after the cut ended | fixed |
+| [431](431-resend-of-write-without-effect.md) | The resend of a write without effect undid a later write, despite its ID | fixed |
 
 ## Leads
 

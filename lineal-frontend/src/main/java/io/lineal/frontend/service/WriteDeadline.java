@@ -7,6 +7,7 @@ import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.Write;
 import io.lineal.client.WriteLink;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
@@ -37,6 +38,11 @@ public record WriteDeadline(long unixMillis, @Nullable String id) {
   }
 
   Write applyTo(Write write, Key key, String identityName, long nowMillis) {
+    WriteRequest request = write.toRequest(0, key, 0, 0);
+    if (id != null && request.condition() < 0 && maySucceedWithoutEffect(request)) {
+      throw new IllegalArgumentException(
+          "a write that may change nothing needs a version condition to take a write ID");
+    }
     long remainingMillis = unixMillis - nowMillis;
     if (remainingMillis > MAX_REMAINING_MILLIS) {
       throw new IllegalArgumentException(
@@ -55,8 +61,27 @@ public record WriteDeadline(long unixMillis, @Nullable String id) {
     if (id == null) {
       return limited;
     }
-    long writeId = computeWriteId(write.toRequest(0, key, 0, 0), identityName, id);
+    long writeId = computeWriteId(request, identityName, id);
     return limited.withLink(new WriteLink(writeId, WriteRequest.NO_PREDECESSOR));
+  }
+
+  /** A master remembers no such write, so its resend could undo a later one. */
+  private static boolean maySucceedWithoutEffect(WriteRequest write) {
+    return switch (write.operation()) {
+      case REPLACE, INCREMENT -> false;
+      case DELETE -> write.condition() != WriteRequest.IF_PRESENT;
+      case UPDATE, UPDATE_OR_DELETE -> !setsField(write.fields());
+      case SET_IF_ABSENT, MOVE -> true;
+    };
+  }
+
+  private static boolean setsField(byte[] changes) {
+    for (FieldCursor field = new FieldCursor(changes, 0); field.next(); ) {
+      if (!field.isRemoval()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -337,10 +337,22 @@ final class ConnectionLimitsTest {
   /** Each connection holds less than an eighth of the budget, behind a write. */
   @Test
   void largeReadsOfManyConnectionsLeaveRoomForThoseOfAnotherAddress() throws IOException {
+    checkLargeReadBesideManyConnections("127.0.0.2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 217: one client can fill the buffers against the others at its address",
+      withExceptions = AssertionError.class)
+  void largeReadsOfManyConnectionsLeaveRoomForThoseOfTheSameAddress() throws IOException {
+    checkLargeReadBesideManyConnections("127.0.0.1");
+  }
+
+  private static void checkLargeReadBesideManyConnections(String source) throws IOException {
     List<TestSocket> held = new ArrayList<>();
     try (TestNode node = startNode(32, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket other =
-            new TestSocket(node.getConfig(0).respPort(), InetAddress.ofLiteral("127.0.0.2"))) {
+            new TestSocket(node.getConfig(0).respPort(), InetAddress.ofLiteral(source))) {
       node.getSite().update("b", Map.of("_string", "x".repeat(100_000)));
       while (held.size() < 30) {
         CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
@@ -354,7 +366,7 @@ final class ConnectionLimitsTest {
       }
       await().until(() -> getBufferedBytes(node) > 3_600_000);
 
-      await().during(Duration.ofMillis(300)).until(() -> other.call("EXISTS b b").equals(":2"));
+      assertThat(other.call("EXISTS b b")).isEqualTo(":2");
     } finally {
       for (TestSocket socket : held) {
         socket.close();

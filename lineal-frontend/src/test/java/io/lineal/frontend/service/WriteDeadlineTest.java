@@ -2,10 +2,12 @@ package io.lineal.frontend.service;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.lineal.client.Write;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
@@ -68,6 +70,25 @@ final class WriteDeadlineTest {
                 computeId(Write.replace(Map.of("a", "1")), "login", "x", 0),
                 computeId(Write.update(Map.of("a", "2")), "login", "x", 0)))
         .doesNotContain(writeId);
+  }
+
+  @Test
+  void refusesAnIdForAWriteThatMayChangeNothingUnlessItNamesAVersion() {
+    WriteDeadline deadline = new WriteDeadline(1000, "x");
+    for (Write write :
+        List.of(
+            Write.delete(),
+            Write.setIfAbsent("a", "1"),
+            Write.update(Map.of(), List.of("a")),
+            Write.expire(ExpiryChange.NEVER),
+            Write.move(1))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> deadline.applyTo(write, KEY, "login", 0))
+          .withMessageContaining("needs a version condition");
+      assertThat(deadline.applyTo(write.ifVersion(7), KEY, "login", 0).getLink()).isNotNull();
+      assertThat(new WriteDeadline(1000, null).applyTo(write, KEY, "login", 0).getLink()).isNull();
+    }
+    assertThat(deadline.applyTo(Write.delete().ifPresent(), KEY, "login", 0).getLink()).isNotNull();
   }
 
   private static long computeId(Write write, String identityName, String id, long nowMillis) {
