@@ -130,3 +130,31 @@ To try next, by expected gain:
 3. Copy replication batches fewer times. A node allocates 350 MB/s at 1 million/s, 60% of it for that.
 4. Let one generator thread serve two sites. The busiest of its threads sets the limit near 1.5 million/s.
 5. Spread `ANY` reads over standbys, for keys hot enough to fill a shard.
+
+## Time slices, and background threads
+
+With the [fence check](fence-check.md), a read needs a CPU three times: at its shard, at a queue node, and at its shard again. At 600,000 operations/s the median was 1.6 ms, but the p99 was 4 to 6,
+and it followed the CPU time of the compilers. The kernel ticks every 4 ms, and a thread that has been picked keeps its CPU until then.
+
+Two runs of `peak.toml` at 600,000/s on an idle machine (Linux 6.18) switched the scheduling of all nodes' threads from outside every 10 s, in three rounds. The figures are the local read p99 in ms.
+
+| Mode | First run (`6776eb91`, 0.8% stolen) | Second run (`4d6262fe`, none stolen) |
+| --- | --- | --- |
+| Unchanged | 6.0; 4.8; 5.5 | 6.1; 4.0; 3.0 |
+| `SCHED_IDLE` for compilers, collectors and file writers | 5.9; 4.6; 6.0 | |
+| Slices of 500 us for shards and checks | 5.0; 4.0; 4.2 | |
+| Both, with 100 us for checks | 4.6; 3.7; 3.1 | 4.3; 3.4; 3.6 |
+| The same without the kernel's autogroups | | 4.5; 3.3; 3.6 |
+| The same with 1 ms for the journal's threads | | 4.4; 3.6; 3.0 |
+| Background threads on the CPUs of the generator and the proxy | 9.5; 5.0; 6.3 | |
+| **Slices, and background threads off other nodes' shards** | | **3.2; 2.9; 2.9** |
+| The same with `SCHED_IDLE` | | 3.8; 3.2; 2.7 |
+| The same with the journal's threads on three spare CPUs too | | 3.1; 2.9; 2.5 |
+| `SCHED_FIFO` for shards and checks, as a bound | 4.0; 3.0; 2.8 | |
+
+The first round of each run is slower, because the compilers were still busy, which favours the later rows. In the chosen row a storage node's HTTP and control threads were confined too; the code leaves them free.
+
+- I expected `SCHED_IDLE` to be the fix. It gained nothing, probably because each node is a session, and autogroups share a CPU equally among sessions whatever their threads' policy. But turning autogroups off gained nothing either, so that is not the whole cause.
+- An [earlier trial of short slices](tail-latency.md) showed no difference. Its kernel version was not recorded.
+- The journal's threads stay free, because with the proxy they would fill three CPUs at 1,000,000/s.
+- Real-time priority needs privileges, and is hardly better. So scheduling alone does not reach 2.5 ms: the median must fall too.

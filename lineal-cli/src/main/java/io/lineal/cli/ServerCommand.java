@@ -16,7 +16,7 @@ import io.lineal.server.QueueHttpServer;
 import io.lineal.server.StorageNode;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
-import io.lineal.server.process.ShardPinner;
+import io.lineal.server.process.ThreadPinner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,9 +91,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
   private void runStorageNode(ClusterConfig config, StorageNodeConfig self)
       throws IOException, InterruptedException {
     Machine.detect().checkStorageNodeFits(config.settings(), Runtime.getRuntime().maxMemory());
-    if (!shardCpus.isEmpty()) {
-      ShardPinner.start(shardCpus, config.getThreadCount(self.id()));
-    }
+    ThreadPinner.start(shardCpus, config.getThreadCount(self.id()));
     StorageNode node = StorageNode.start(config, self.name());
     ServerLifecycle.closeAtExit(() -> node.drainAndClose(drainDelay), drainDelay);
     node.awaitTermination();
@@ -101,6 +99,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
 
   private static void runQueueNode(ClusterConfig config, QueueNodeConfig self)
       throws IOException, InterruptedException {
+    ThreadPinner.start(List.of(), /* shardCount= */ 0);
     SiteConfig site = config.getSite(self.site());
     try (SecurityLoader security = new SecurityLoader()) {
       QueueNode node =

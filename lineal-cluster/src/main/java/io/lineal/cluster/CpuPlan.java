@@ -1,12 +1,14 @@
 package io.lineal.cluster;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.queue.net.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Divides a machine's CPUs among the busy threads of a local cluster and its load generator. Left
@@ -83,6 +85,21 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
     nodeCpus.removeAll(getGeneratorCpus());
     nodeCpus.removeAll(getProxyCpus());
     return nodeCpus;
+  }
+
+  /**
+   * Returns the CPUs of the compiler, collector and file writers of {@code node}, or nothing. They
+   * avoid other nodes' shards: Linux shares a CPU equally among sessions, whatever the niceness of
+   * their threads, and each node is a session.
+   */
+  List<Integer> getBackgroundCpus(NodeConfig node) {
+    if (!isPinned() || !config.getNodes().contains(node)) {
+      return List.of();
+    }
+    List<Integer> ownCpus =
+        node instanceof StorageNodeConfig storageNode ? getShardCpus(storageNode) : getProxyCpus();
+    List<Integer> spareCpus = getNodeCpus().subList(countShardCpus(), getNodeCpus().size());
+    return Stream.concat(ownCpus.stream(), spareCpus.stream()).distinct().toList();
   }
 
   /** Nothing is pinned to the last CPU: on the measured machine it served the disk's interrupts. */

@@ -7,6 +7,7 @@ import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
+import io.lineal.server.process.ThreadPinner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,13 +64,20 @@ record ProcessSpec(
         cpuPlan.getShardCpus(storageNode).forEach(cpu -> arguments.add("--shard-cpus=" + cpu));
       }
       arguments.addAll(List.of("--node", node.name()));
+      List<String> jvmOptions = new ArrayList<>(JvmOptions.forNode(config, node, machine));
+      List<String> backgroundCpus =
+          cpuPlan.getBackgroundCpus(node).stream().map(String::valueOf).toList();
+      if (!backgroundCpus.isEmpty()) {
+        jvmOptions.add(
+            "-D" + ThreadPinner.BACKGROUND_CPUS_PROPERTY + "=" + String.join(",", backgroundCpus));
+      }
       processes.add(
           new ProcessSpec(
               node.name(),
               ProcessRole.of(node),
               node.getAllAddresses(),
               cpuPlan.getNodeCpus(),
-              JvmOptions.forNode(config, node, machine),
+              jvmOptions,
               arguments));
     }
     return processes.stream().filter(spec -> spec.addresses().getFirst().isLocal()).toList();

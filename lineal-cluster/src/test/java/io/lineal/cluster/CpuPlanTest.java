@@ -51,10 +51,21 @@ class CpuPlanTest {
   }
 
   @Test
+  void keepsBackgroundThreadsOffTheShardsOfOtherSitesAndOffTheGenerator() {
+    CpuPlan plan = new CpuPlan(CONFIG, listCpus(0, 32), /* pinningAllowed= */ true);
+
+    assertThat(plan.getBackgroundCpus(CONFIG.getNode("us-east-storage-1")))
+        .containsExactly(4, 5, 6, 7, 31);
+    assertThat(plan.getBackgroundCpus(CONFIG.getNode("us-east-queue-1")))
+        .containsExactly(29, 30, 31);
+  }
+
+  @Test
   void pinsNothingWithoutSpareCpus() {
     CpuPlan plan = new CpuPlan(CONFIG, listCpus(0, 29), /* pinningAllowed= */ true);
 
     assertThat(plan.getShardCpus(CONFIG.getStorageNodes().getFirst())).isEmpty();
+    assertThat(plan.getBackgroundCpus(CONFIG.getStorageNodes().getFirst())).isEmpty();
     assertThat(plan.getNodeCpus()).isEqualTo(listCpus(0, 29));
   }
 

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.Closeable;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ final class CheckLoops implements Closeable {
   private static final int MIN_EQUAL_SAMPLE_COUNT = 4;
   private static final int ANY_CPU = -1;
 
+  /** Shorter than a shard's, so that a check preempts every thread (journal/cpu-placement.md). */
+  private static final Duration TIME_SLICE = Duration.ofNanos(100_000);
+
   /** One small arena. The default allocator would reserve 4 MiB for each thread. */
   private final PooledByteBufAllocator allocator =
       new PooledByteBufAllocator(
@@ -44,7 +48,7 @@ final class CheckLoops implements Closeable {
           /* normalCacheSize= */ 4,
           /* useCacheForAllThreads= */ false);
 
-  private final EventLoop unpinnedLoop = Channels.createLoop("ledger-check");
+  private final EventLoop unpinnedLoop = startLoop("ledger-check");
   private final Map<Integer, EventLoop> loopsByCpu = new HashMap<>();
   private final Map<Channel, CpuFollower> followers = new ConcurrentHashMap<>();
   private boolean closed;
@@ -84,8 +88,14 @@ final class CheckLoops implements Closeable {
         : loopsByCpu.computeIfAbsent(cpu, CheckLoops::startPinnedLoop);
   }
 
+  private static EventLoop startLoop(String threadName) {
+    EventLoop loop = Channels.createLoop(threadName);
+    loop.execute(() -> ThreadScheduling.setTimeSlice(TIME_SLICE));
+    return loop;
+  }
+
   private static EventLoop startPinnedLoop(int cpu) {
-    EventLoop loop = Channels.createLoop("ledger-check-cpu" + cpu);
+    EventLoop loop = startLoop("ledger-check-cpu" + cpu);
     loop.execute(() -> ThreadScheduling.setCpus(ThreadScheduling.CURRENT_THREAD, List.of(cpu)));
     return loop;
   }

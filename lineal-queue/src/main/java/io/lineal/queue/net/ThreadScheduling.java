@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,18 @@ public final class ThreadScheduling {
       findFunction("sched_setaffinity", JAVA_LONG, ADDRESS);
   private static final MethodHandle SET_PRIORITY = findFunction("setpriority", JAVA_INT, JAVA_INT);
   private static final int PRIO_PROCESS = 0;
+
+  // glibc has wrappers of sched_setattr and sched_getattr only from 2.41 on.
+  private static final MethodHandle SYSCALL = findSyscall();
+  private static final long SCHED_SETATTR =
+      System.getProperty("os.arch").equals("aarch64") ? 274 : 314;
+  private static final long SCHED_GETATTR = SCHED_SETATTR + 1;
+
+  // The first version of struct sched_attr.
+  private static final long ATTRIBUTE_BYTES = 48;
+  private static final long FLAGS_OFFSET = 8;
+  private static final long RUNTIME_OFFSET = 24;
+  private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
   private ThreadScheduling() {}
 
@@ -79,6 +92,43 @@ public final class ThreadScheduling {
     } catch (Throwable e) {
       throw new IllegalStateException("cannot set the priority of thread " + threadId, e);
     }
+  }
+
+  /**
+   * Gives the calling thread, but not those that it starts, a time slice of {@code slice}. From
+   * Linux 6.12 on, a thread that wakes preempts one with a longer slice, and otherwise waits for
+   * the scheduler's next tick. Its share of the CPU stays the same. Older kernels ignore the slice.
+   *
+   * @return false if the kernel refuses, as in a sandbox
+   */
+  public static boolean setTimeSlice(Duration slice) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+      if (invokeSyscall(SCHED_GETATTR, attributes, ATTRIBUTE_BYTES) != 0) {
+        return false;
+      }
+      attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+      attributes.set(JAVA_LONG, RUNTIME_OFFSET, slice.toNanos());
+      return invokeSyscall(SCHED_SETATTR, attributes, 0) == 0;
+    }
+  }
+
+  private static long invokeSyscall(long number, MemorySegment attributes, long thirdArgument) {
+    try {
+      return (long)
+          SYSCALL.invokeExact(number, (long) CURRENT_THREAD, attributes, thirdArgument, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot make system call " + number, e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // Every command runs with --enable-native-access.
+  private static MethodHandle findSyscall() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("syscall"),
+        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+        Linker.Option.firstVariadicArg(1));
   }
 
   private static boolean invokeFunction(MethodHandle function, int threadId, long[] mask) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.net.PacedLoop;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.queue.net.ThreadScheduling;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -28,6 +29,9 @@ public final class Shard extends SingleThreadIoEventLoop
     implements BackgroundQueue.Loop, PacedLoop {
   /** The shortest time between two writes of an output that tolerates delay. */
   private static final long DELAYED_FLUSH_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Shorter than the default, so that a shard preempts compilers (journal/cpu-placement.md). */
+  private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
   final ChunkPool chunks = new ChunkPool();
 
@@ -201,6 +205,12 @@ public final class Shard extends SingleThreadIoEventLoop
   public void setReplyAwaited(boolean awaited) {
     replyArrived |= replyAwaited && !awaited;
     replyAwaited = awaited;
+  }
+
+  @Override
+  protected void run() {
+    ThreadScheduling.setTimeSlice(TIME_SLICE);
+    super.run();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.lineal.server.process;
 
 import io.lineal.queue.net.ThreadScheduling;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -10,16 +11,24 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Gives each shard thread of this process a CPU of its own (journal/cpu-placement.md).
+ * Gives each shard thread of this process a CPU of its own, and confines its background threads to
+ * the CPUs of {@link #BACKGROUND_CPUS_PROPERTY} (journal/cpu-placement.md).
  *
  * <p>It works from outside the threads and repeats, because a thread that a shard starts, as pools
  * do on demand, inherits the shard's CPU and has to be released again.
  */
-public final class ShardPinner {
+public final class ThreadPinner {
+  /** The system property that lists the background threads' CPUs, separated by commas. */
+  public static final String BACKGROUND_CPUS_PROPERTY = "lineal.background.cpus";
+
   private static final Pattern SHARD_NAME = Pattern.compile("shard(\\d+)-");
 
   // These run for many milliseconds at a time, and a pinned shard cannot move out of their way.
   private static final Pattern BACKGROUND_NAME =
+      Pattern.compile("C2 Compiler|ZWorker|store-write|store-prefault|journal-allocat");
+
+  // A collector that falls behind stalls the shards, so it keeps its priority.
+  private static final Pattern LOW_PRIORITY_NAME =
       Pattern.compile("C[12] Compiler|store-write|store-prefault");
   private static final int BACKGROUND_NICENESS = 15;
 
@@ -27,17 +36,27 @@ public final class ShardPinner {
 
   private final List<Integer> shardCpus;
   private final List<Integer> processCpus = ThreadScheduling.getProcessCpus();
+  private final List<Integer> backgroundCpus;
   private Set<Integer> knownThreads = Set.of();
   private Set<Integer> settledThreads = Set.of();
 
-  private ShardPinner(List<Integer> shardCpus) {
+  private ThreadPinner(List<Integer> shardCpus) {
     this.shardCpus = shardCpus;
+    String property = System.getProperty(BACKGROUND_CPUS_PROPERTY);
+    this.backgroundCpus =
+        property == null
+            ? processCpus
+            : Arrays.stream(property.split(",")).map(Integer::valueOf).toList();
   }
 
-  /** Pins shard {@code i} to element {@code i} of {@code shardCpus}, from now on. */
+  /** Pins shard {@code i} to element {@code i} of {@code shardCpus}, if that is not empty. */
   public static void start(List<Integer> shardCpus, int shardCount) {
-    ShardPinner pinner = new ShardPinner(shardCpus);
-    if (shardCpus.size() != shardCount || !pinner.processCpus.containsAll(shardCpus)) {
+    if (shardCpus.isEmpty() && System.getProperty(BACKGROUND_CPUS_PROPERTY) == null) {
+      return;
+    }
+    ThreadPinner pinner = new ThreadPinner(shardCpus);
+    if (!shardCpus.isEmpty()
+        && (shardCpus.size() != shardCount || !pinner.processCpus.containsAll(shardCpus))) {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
@@ -64,10 +83,16 @@ public final class ShardPinner {
   private void placeThread(int threadId) {
     String name = ThreadScheduling.getThreadName(threadId);
     Matcher shard = SHARD_NAME.matcher(name);
-    ThreadScheduling.setCpus(
-        threadId,
-        shard.lookingAt() ? List.of(shardCpus.get(Integer.parseInt(shard.group(1)))) : processCpus);
     if (BACKGROUND_NAME.matcher(name).lookingAt()) {
+      ThreadScheduling.setCpus(threadId, backgroundCpus);
+    } else if (!shardCpus.isEmpty()) {
+      ThreadScheduling.setCpus(
+          threadId,
+          shard.lookingAt()
+              ? List.of(shardCpus.get(Integer.parseInt(shard.group(1))))
+              : processCpus);
+    }
+    if (LOW_PRIORITY_NAME.matcher(name).lookingAt()) {
       ThreadScheduling.setNiceness(threadId, BACKGROUND_NICENESS);
     }
   }
