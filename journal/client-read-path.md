@@ -31,7 +31,7 @@ Alternately, three runs of 15 s each. Each figure is the generator's cores in 5 
 | 0.5, 0.8, 0.7 | 0.5, 0.6, 0.5 |
 | 0.6, 0.7, 0.6 | 0.5, 0.6, 0.6 |
 
-That is 15%. The parts were not timed apart. At five sites and 1,000,000/s on an idle machine, single runs on different hosts took 5.6 and 5.4 cores. There each of nine threads sends only 90 requests per
+That is 15%. The parts were not timed apart. At five sites and 1,000,000/s on an idle machine, single runs on different hosts took 5.6 cores before, and 5.4 and 4.9 after. There each of nine threads sends only 90 requests per
 tick, so wake-ups and small writes weigh more, and the servers' fence rounds had added to them.
 
 ## What still allocates

@@ -48,7 +48,13 @@ periods of 1 s, at two sites and 160,000/s.
 | 700 us, and `ANY` replies are not held for the round | 9.9, 10.3 | 2.2, 2.4 | 33, 32 | 4.6, 4.2 | |
 | 1,000 us | 9.3, 10.6 | 2.1, 2.3 | 34, 28 | 6.1, 4.8 | 1.81 |
 
-Two periods of one mode differ by up to 14%, so only the trend is certain: about 10% at 700 us and 17% at 1,000. The default is 800 us.
+Two periods of one mode differ by up to 14%, so only the trend is certain: about 10% at 700 us and 17% at 1,000. A later build, with short scheduler slices, had one undisturbed run of 40 s for each length:
+
+| Cycle | Server cores | Shards | Answering threads | Read median, ms | Its p99 |
+| --- | --- | --- | --- | --- | --- |
+| 400 us | 13.3 | 9.2 | 1.5 | 1.3 | 3.2 |
+| 800 us | 12.3 | 8.3 | 1.2 | 1.5 | 3.6 |
+| 1,300 us | 10.5 | 7.3 | 0.9 | 1.7 | 3.7 |
 
 - **Skipping the pipeline showed no gain,** although its frames had 3%. I kept it with the reused buffers, which were in every row and were not timed apart. In the next profile, allocation for socket reads had fallen from 2.4% to the queue's 1.1%, and the queue's sockets then got the shared buffer too.
 - **Delaying requests to other sites** saved 3% on the busy machine, and nothing visible on the idle one. With `default-reads.toml`, before its reads were batched, shards took 10.0 and 12.2 cores with it, and 12.0 and 13.0 without. At four cycles it added 2 to 3 ms to the remote p99, which was then 22 of 25 ms. It is now 2 ms.
@@ -84,6 +90,8 @@ Cycles limit a client that awaits each reply to one request per cycle. A shard c
 | Arrivals during the wait for the round show an open loop | Only if all shards' cycles coincide |
 | Try both, and compare the rates | Chosen. The slots are on the wall clock, because a client that uses 16 shards barely notices one |
 
+The front ends' reads above `ANY` count towards the load too. Otherwise independent Redis requests would get a fence round for every few reads.
+
 The first version tried every second. That would have put the slot without cycles, 4% of the time, into the p99 of a shard that needs them.
 
 ## A mistake
@@ -93,7 +101,7 @@ The first build with cycles took 3.7 cores instead of 2.2. Netty's `delayNanos` 
 ## What stands in the way
 
 At 600,000/s with cycles, the storage nodes' small writes still took 1.75 cores, and the answering threads 1.45. By count, a shard sends about 2,200 fence checks a second, 1,300 batches of replies, 1,100 batches
-of requests to other sites, and 1,000 appends, pushes and stream batches. Only a longer cycle lowers the first two, and it adds its length to the read p99. So the goals of 2.5 ms and 9.6 cores pull against each other.
+of requests to other sites, and 1,000 appends, pushes and stream batches. Only a longer cycle lowers the first two, and it raises the read p99. So the goals of 2.5 ms and 9.6 cores pull against each other, and no length met either.
 
 | Not built | Why not |
 | --- | --- |

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
  * their replies, writes its output once, and sleeps. Only for the loop's thread.
  */
 public interface PacedLoop {
-  /** Returns true while the loop works in cycles, so that a caller needs no pause of its own. */
+  /** Returns true while the loop works in cycles. */
   boolean isPaced();
 
   /**

@@ -14,6 +14,7 @@ import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
@@ -39,6 +40,7 @@ import io.lineal.protocol.admin.UpgradeCommand;
 import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
 import io.lineal.server.diagnosis.MonitoringEvents;
+import io.lineal.server.net.Shard;
 import io.lineal.server.placement.NodeCommands;
 import io.lineal.server.placement.PlacementService;
 import io.lineal.server.placement.SiteMonitor;
@@ -220,7 +222,14 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     if (replica == null) {
       responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
     } else {
-      replica.getShard().dispatch(() -> replica.handleRequest(request, responder));
+      Shard shard = replica.getShard();
+      shard.dispatch(
+          () -> {
+            if (request.level() != ReadLevel.ANY) {
+              shard.countFrame(); // Cycles let such reads share their fence checks.
+            }
+            replica.handleRequest(request, responder);
+          });
     }
   }
 

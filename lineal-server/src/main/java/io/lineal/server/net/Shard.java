@@ -178,7 +178,10 @@ public final class Shard extends SingleThreadIoEventLoop
     (output.isDelayTolerant() ? delayedOutputs : unflushedOutputs).add(output);
   }
 
-  void countFrame() {
+  /**
+   * Counts a frame, or a front end's reply, towards the load that is paced. Only for this thread.
+   */
+  public void countFrame() {
     policy.countFrame();
   }
 
