@@ -93,6 +93,9 @@ Cycles limit a client that awaits each reply to one request per cycle. A shard c
 The front ends' reads above `ANY` count towards the load too. Otherwise independent Redis requests would get a fence round for every few reads.
 
 The first version tried every second. That would have put the slot without cycles, 4% of the time, into the p99 of a shard that needs them.
+In the second, only shards without cycles tried every second. One shard's wrong verdict would then have spread, because the others' trials met a client that it had throttled. Now all try in every fourth second.
+
+The trial tolerates a loss of a fifth, which its noise requires. So on the busy machine, where 48 HTTP connections were bound by the CPU, the shards kept their cycles.
 
 ## A mistake
 

@@ -3,10 +3,11 @@ package io.lineal.server.net;
 /**
  * Decides whether a shard works in cycles. They save CPU if requests arrive independently of the
  * replies, but they throttle clients that await each reply before their next request. So a busy
- * shard begins a second with one slot without cycles and one with them, and keeps the cycles if
- * they did not lower the rate (journal/event-loop-cycles.md).
+ * shard begins every fourth second with one slot without cycles and one with them, and keeps the
+ * cycles if they did not lower the rate (journal/event-loop-cycles.md).
  *
- * <p>The slots are on the wall clock, because every shard that a client uses must try the same.
+ * <p>The slots are on the wall clock, because every shard that a client uses must try the same. A
+ * shard that tried alone would find a client throttled by the others, and so keep its cycles too.
  */
 final class PacingTrial implements PacingPolicy {
   static final int SLOT_MILLIS = 32;
@@ -15,7 +16,7 @@ final class PacingTrial implements PacingPolicy {
   static final int MIN_FRAMES_PER_SECOND = 4000;
 
   /** Keeps a paced shard's slots without cycles below 1% of its time, and so out of its p99. */
-  static final int SECONDS_PER_PACED_TRIAL = 8;
+  static final int SECONDS_PER_TRIAL = 4;
 
   private static final double MIN_PACED_RATIO = 0.8;
 
@@ -34,6 +35,7 @@ final class PacingTrial implements PacingPolicy {
   private long secondFrameCount;
   private double unpacedFrameCount;
   private double pacedFrameCount;
+  private boolean wasBusy;
   private boolean hasTrial;
   private boolean keepsCycles;
 
@@ -69,7 +71,8 @@ final class PacingTrial implements PacingPolicy {
     second = newSecond;
     secondFrameCount = 0;
     keepsCycles &= isBusy;
-    hasTrial = isBusy && (!keepsCycles || second % SECONDS_PER_PACED_TRIAL == 0);
+    hasTrial = isBusy && (!wasBusy || second % SECONDS_PER_TRIAL == 0);
+    wasBusy = isBusy;
     if (hasTrial || !isBusy) {
       unpacedFrameCount *= DECAY;
       pacedFrameCount *= DECAY;

@@ -17,7 +17,14 @@ final class PacingTrialTest {
 
   @Test
   void onlyTriesCyclesThatThrottleTheClients() {
-    assertThat(runTraffic(16, 100, 50)).isBetween(0.01, 0.04);
+    assertThat(runTraffic(16, 100, 50)).isBetween(0.001, 0.01);
+  }
+
+  /** Outside the common trials, the client seems to be as fast with cycles as without. */
+  @Test
+  void isNotMisledByAnotherShardThatThrottlesTheClient() {
+    runTraffic(2 * PacingTrial.SECONDS_PER_TRIAL + 1, 100, 50);
+    assertThat(runTraffic(PacingTrial.SECONDS_PER_TRIAL - 1, 50, 50)).isZero();
   }
 
   @Test
@@ -28,9 +35,9 @@ final class PacingTrialTest {
   @Test
   void followsChangesOfTheTraffic() {
     runTraffic(10, 30, 30);
-    runTraffic(PacingTrial.SECONDS_PER_PACED_TRIAL, 100, 50);
-    assertThat(runTraffic(4, 100, 50)).isLessThan(0.04);
-    runTraffic(5, 30, 30);
+    runTraffic(2 * PacingTrial.SECONDS_PER_TRIAL, 100, 50);
+    assertThat(runTraffic(4, 100, 50)).isLessThan(0.01);
+    runTraffic(4 * PacingTrial.SECONDS_PER_TRIAL, 30, 30);
     assertThat(runTraffic(4, 30, 30)).isGreaterThan(0.99);
     runTraffic(1, 1, 1);
     assertThat(runTraffic(4, 1, 1)).isZero();
