@@ -241,7 +241,7 @@ public enum Scenario {
             "replication.history_size",
             "4MiB",
             "storage.cache_size",
-            hasBoundedOutage() ? "8MiB" : "256MiB");
+            hasBoundedOutage() || startsOnPreviousRelease() ? "8MiB" : "256MiB");
   }
 
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */

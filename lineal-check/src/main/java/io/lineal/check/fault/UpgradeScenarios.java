@@ -1,4 +1,6 @@
 package io.lineal.check.fault;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 import io.lineal.admin.ClientCredentials;
 import io.lineal.admin.UpgradeAdmin;
@@ -28,6 +30,10 @@ import java.util.stream.Stream;
 final class UpgradeScenarios {
   private static final Duration INTERRUPTED_STEP_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A node repairs a file that it cannot read from its peers, which no client would notice. */
+  private static final Pattern REPAIR_MESSAGE =
+      Pattern.compile("replica of partition \\d+ has stopped|is copied from a peer|will be copied from other|is damaged");
+
   private final CheckContext context;
   private final NodeBuilds builds;
 
@@ -45,6 +51,7 @@ final class UpgradeScenarios {
     }
     round.upgradeNodes(nodes);
     round.finalizeUpgrade();
+    context.addFinalCheck(round::checkNothingRepaired);
     SiteConfig site = context.config.getSite(context.drawSite());
     for (NodeConfig node : List.of(site.queueNodes().getFirst(), site.storageNodes().getFirst())) {
       round.restartNode(node, /* isUpgraded= */ true, () -> round.checkDirectoryRefused(node));
@@ -190,6 +197,21 @@ final class UpgradeScenarios {
   private UpgradeAdmin createAdmin() {
     return new UpgradeAdmin(
         context.config, site -> ClientCredentials.createBuilder(context.config, site).connect());
+  }
+
+  private void checkNothingRepaired() throws IOException {
+    for (NodeConfig node : context.config.getNodes()) {
+      try (Stream<String> lines = Files.lines(context.cluster.getLogFile(node.name()))) {
+        Optional<String> line = lines.filter(REPAIR_MESSAGE.asPredicate()).findFirst();
+        if (line.isPresent()) {
+          throw new IOException(node.name() + " could not read its data: " + line.get());
+        }
+      }
+    }
+    long damagedCount = context.monitor.sumCounter("damaged_records", Fault.ALL_SITES);
+    if (damagedCount > 0) {
+      throw new IOException("the replicas found " + damagedCount + " damaged records; expected 0");
+    }
   }
 
   /** Starts the previous release on the directory of a stopped node. */
