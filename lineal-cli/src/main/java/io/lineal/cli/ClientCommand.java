@@ -42,10 +42,14 @@ abstract class ClientCommand implements Callable<Integer> {
    */
   void addSessionToken(Map<String, Object> document) {}
 
+  LinealClient connectClient() throws IOException {
+    return cluster.connectToSelectedSite();
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     var _ = cluster.readSeeds();
-    try (LinealClient client = cluster.connectToSelectedSite()) {
+    try (LinealClient client = connectClient()) {
       return runWith(client);
     } catch (LinealException failure) {
       reportFailure(failure);

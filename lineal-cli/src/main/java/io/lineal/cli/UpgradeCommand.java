@@ -4,6 +4,9 @@ import io.lineal.admin.UpgradeAdmin;
 import io.lineal.admin.UpgradeReport;
 import io.lineal.admin.UpgradeReport.State;
 import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.config.SiteConfig;
+import io.lineal.protocol.FormatLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,9 +28,22 @@ final class UpgradeCommand {
   abstract static class Subcommand extends ClientCommand {
     abstract UpgradeReport runStep(UpgradeAdmin admin) throws IOException;
 
+    /** Any site suffices, so that the report can name the first one as unreachable. */
+    @Override
+    final LinealClient connectClient() throws IOException {
+      List<SiteConfig> sites = cluster.readAllSites();
+      for (SiteConfig site : sites.subList(0, sites.size() - 1)) {
+        try {
+          return cluster.connectToSite(site);
+        } catch (RefusedException e) {
+          printMessage(site.name() + ": " + e.getMessage());
+        }
+      }
+      return cluster.connectToSite(sites.getLast());
+    }
+
     @Override
     final int runWith(LinealClient client) throws IOException {
-      var _ = cluster.readAllSites();
       try (UpgradeAdmin admin =
           new UpgradeAdmin(cluster.readConfig().orElseThrow(), cluster::connectToSite)) {
         UpgradeReport report = runStep(admin);
@@ -87,6 +103,9 @@ final class UpgradeCommand {
   private static String describeNextStep(UpgradeReport report) {
     if (report.listObstacles(State.FINALIZED).isEmpty()) {
       return "the upgrade is finalized";
+    }
+    if (report.level() == FormatLevel.CURRENT) {
+      return "not every node is known to use it";
     }
     if (report.nodes().stream().anyMatch(node -> node.state().compareTo(State.MARKED) >= 0)) {
       return "a rollback is no longer possible; when all nodes run this release, repeat 'lineal upgrade finalize'";

@@ -33,6 +33,37 @@ final class FormatVersionsTest {
             });
   }
 
+  /** The {@code preflight} of 0.2.1 allows a rollback only if a node reports exactly these. */
+  @Test
+  void previousLevelHasTheVersionsOfThePreviousRelease() {
+    Map<String, Integer> released =
+        Map.ofEntries(
+            Map.entry("checkpoint", 5),
+            Map.entry("data_directory", 2),
+            Map.entry("feed_position", 2),
+            Map.entry("log_entry", 5),
+            Map.entry("node_message", 3),
+            Map.entry("peer_message", 5),
+            Map.entry("placement", 4),
+            Map.entry("queue_disk_registry", 1),
+            Map.entry("queue_entry", 2),
+            Map.entry("queue_identity", 1),
+            Map.entry("queue_ledger_chain", 2),
+            Map.entry("queue_ledger_protocol", 2),
+            Map.entry("queue_membership", 1),
+            Map.entry("queue_repair_protocol", 3),
+            Map.entry("queue_segment", 2),
+            Map.entry("queue_site_record", 1),
+            Map.entry("queue_start_registry", 1),
+            Map.entry("session_token", 1),
+            Map.entry("store", 2),
+            Map.entry("wire_protocol", 5));
+
+    assertThat(FormatVersions.getVersions(FormatLevel.PREVIOUS)).isEqualTo(released);
+    assertThatCode(() -> FormatVersions.checkCompatible("west-1", released))
+        .doesNotThrowAnyException();
+  }
+
   @Test
   void namesEachMismatch() {
     nodeVersions.put("log_entry", 99);

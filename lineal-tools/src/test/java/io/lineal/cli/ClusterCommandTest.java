@@ -134,6 +134,19 @@ class ClusterCommandTest {
   }
 
   @Test
+  void upgradeCommandsNameAnUnreachableSite() throws IOException {
+    cluster.killNode("us-west-storage-1", "us-west-storage-2");
+    try {
+      assertThat(runCommand("upgrade", "status", "--directory", directory).assertSuccess().output())
+          .contains("the site us-west is unreachable", "us-east-queue-1");
+      runCommand("upgrade", "finalize", "--directory", directory)
+          .assertFailure(1, "the site us-west is unreachable");
+    } finally {
+      runClusterCommand("start").assertSuccess();
+    }
+  }
+
+  @Test
   void acknowledgedWritesSurviveSigkillOfEveryProcess() throws IOException {
     try (LinealClient west = connectClient(WEST)) {
       west.update("durable", Map.of("a", "1"));

@@ -1,6 +1,4 @@
 package io.lineal.check.fault;
-import java.util.Optional;
-import java.util.regex.Pattern;
 
 import io.lineal.admin.ClientCredentials;
 import io.lineal.admin.UpgradeAdmin;
@@ -22,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The scenarios that start on the previous release. Each has one round. */
@@ -32,7 +32,8 @@ final class UpgradeScenarios {
 
   /** A node repairs a file that it cannot read from its peers, which no client would notice. */
   private static final Pattern REPAIR_MESSAGE =
-      Pattern.compile("replica of partition \\d+ has stopped|is copied from a peer|will be copied from other|is damaged");
+      Pattern.compile(
+          "replica of partition \\d+ has stopped|is copied from a peer|will be copied from other|is damaged");
 
   private final CheckContext context;
   private final NodeBuilds builds;
