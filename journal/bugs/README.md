@@ -247,6 +247,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [346](346-refused-mget-refuses-local-write.md) | During a cut, a refused MGET refuses the pipelined writes to its local keys | fixed |
 | [347](347-scan-misses-keys-after-rolling-restart.md) | After a rolling restart, a cluster client's SCAN missed half of the keys | fixed |
 | [348](348-record-get-passes-retry.md) | After READONLY, a RECORD.GET at a higher level passed the retry of a write | fixed |
+| [350](350-condition-after-move-and-handover.md) | A forwarded conditional write ended unknown during a planned handover | fixed |
 | [380](380-token-weakens-default-read.md) | A session token weakened a read that named no level | fixed |
 | [381](381-comma-in-selected-field.md) | A selected field whose name has a comma vanished | fixed |
 | [382](382-permanent-refusal-looks-transient.md) | Requests that could never succeed were told to try again | fixed |

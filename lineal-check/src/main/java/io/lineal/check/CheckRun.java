@@ -135,7 +135,11 @@ public final class CheckRun implements AutoCloseable {
       throws IOException, InterruptedException {
     try (CheckRun run = new CheckRun(cluster.getConfig(), options)) {
       if (builds != null) {
-        run.recorder.setPreviousReleaseTest(node -> !builds.isUpgraded(node));
+        run.recorder.setPreviousReleaseTests(
+            node -> !builds.isUpgraded(node),
+            site ->
+                run.config.getSite(site).storageNodes().stream()
+                    .anyMatch(node -> !builds.isUpgraded(node.name())));
       }
       if (scenario.hasBoundedOutage()) {
         run.outageProbes = new OutageProbes(run.endpoints, run.recorder, run.runId);

@@ -82,6 +82,22 @@ class HandoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void failureAtTheNewMasterWaitsForTheRefusalOfTheOldOne() {
+    Node master = cluster.selectLeader(0);
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source.site == 1 && target == master, /* buffersMessages= */ true);
+    submitFailingInsert(cluster.selectLeader(1));
+    awaitVersion(moveKey(KEY, 1));
+    master.stop(() -> {});
+    environment.loop.runFor(300 * MILLISECOND);
+    heal.run();
+
+    waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+  }
+
+  @Test
   void preferredNodeLeadsAgainOnlyAfterItsWarmUp() {
     Node preferred = restartLeaderWithWarmUp();
     environment.loop.runFor(WARM_UP - SECOND);

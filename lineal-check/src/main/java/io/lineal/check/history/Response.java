@@ -16,6 +16,9 @@ public record Response(
   /** The ID in {@link #fields} of a value that no call could have written. */
   public static final long CORRUPT_VALUE = -1;
 
+  /** The {@code detail} of an outcome that 0.2.1 may have left unknown because of bug 350. */
+  public static final String PREVIOUS_RELEASE_UNKNOWN = "a condition at a site with 0.2.1";
+
   public enum Outcome {
     OK,
     /** The write had nothing to change, and took no version. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Collects the calls of a run, on the clock of its faults. It is thread-safe. */
@@ -29,14 +30,19 @@ public final class Recorder {
   private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
 
   private volatile Predicate<String> runsPreviousRelease = _ -> false;
+  private volatile IntPredicate hasPreviousRelease = _ -> false;
 
   public Recorder(FaultLog log) {
     this.log = log;
   }
 
-  /** {@code test} takes the name of a node. */
-  public void setPreviousReleaseTest(Predicate<String> test) {
-    runsPreviousRelease = test;
+  /**
+   * {@code nodeTest} takes a node's name. {@code siteTest} tells if it holds for a storage node of
+   * a site.
+   */
+  public void setPreviousReleaseTests(Predicate<String> nodeTest, IntPredicate siteTest) {
+    runsPreviousRelease = nodeTest;
+    hasPreviousRelease = siteTest;
   }
 
   public long getElapsedNanos() {
@@ -93,7 +99,7 @@ public final class Recorder {
         recorded,
         startNanos,
         getElapsedNanos(),
-        response);
+        labelKnownFault(endpoint, request, response));
   }
 
   void sendPipeline(BatchEndpoint endpoint, List<Request> requests) {
@@ -185,5 +191,15 @@ public final class Recorder {
     return isLowered
         ? Request.createRead(request.key(), Request.Level.MONOTONIC, applied.minVersion())
         : applied;
+  }
+
+  /** Bug 350 needs a condition on presence, because a failed one on the version is definite. */
+  private Response labelKnownFault(Endpoint endpoint, Request request, Response response) {
+    return response.outcome() == Response.Outcome.UNKNOWN
+            && (request.condition() == Request.IF_ABSENT
+                || request.condition() == Request.IF_PRESENT)
+            && hasPreviousRelease.test(endpoint.getTarget().site())
+        ? Response.createFailure(Response.Outcome.UNKNOWN, Response.PREVIOUS_RELEASE_UNKNOWN)
+        : response;
   }
 }

@@ -51,6 +51,7 @@ final class RestartCheck {
   private boolean mustSucceed(Call call) {
     return call.endNanos() >= restarts.getFirst().startNanos()
         && canAlwaysSucceed(call)
+        && !call.response().detail().equals(Response.PREVIOUS_RELEASE_UNKNOWN)
         && restarts.stream().noneMatch(restart -> isSentToRemovedNode(call, restart));
   }
 

@@ -105,6 +105,20 @@ final class Forwarder {
     return last != null && last.inFlight && !isRetryDue(last);
   }
 
+  /**
+   * T3: returns true while a leader that has handed over may still refuse the last attempt of a
+   * conditional write. Until then, a failure of the condition at this site would not be definite.
+   */
+  boolean isAwaitingRefusal(Call call) {
+    Call.Forwarding last = call.forwarding;
+    return last != null
+        && call.unresolvedAttempts > 0
+        && call.request instanceof WriteRequest write
+        && write.condition() != WriteRequest.UNCONDITIONAL
+        && last.inFlight
+        && !runtime.hasReached(last.retryNanos);
+  }
+
   boolean isAnyWriteAwaitingReply() {
     return calls.getForwarded().stream()
         .anyMatch(call -> call.request instanceof WriteRequest && isAwaitingReply(call));

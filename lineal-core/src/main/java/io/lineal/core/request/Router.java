@@ -486,11 +486,12 @@ public final class Router {
     if (forwarder.tryReleaseHeldReply(call, header)) {
       return false;
     }
-    if (forwarder.isAwaitingReply(call)) {
+    boolean isLocal = !isBehindRoute && resolveMaster(header) == runtime.getSite();
+    if (forwarder.isAwaitingReply(call) || (isLocal && forwarder.isAwaitingRefusal(call))) {
       calls.awaitReply(call);
       return false;
     }
-    if (!isBehindRoute && resolveMaster(header) == runtime.getSite()) {
+    if (isLocal) {
       // isMaster is false while a new insert site lacks the inserts of the earlier ones (B6).
       return replica.state().isMaster(call.getKey(), header);
     }
