@@ -19,6 +19,7 @@ This was only a guess before. In the script, site 2 lacks 200 mutations that are
 Without the cut, site 2 replays the log (`backlogIsReplayedWithoutACopy`). The sites converge in both cases.
 
 `Importer.needsCopy` now waits until the origin has been unreachable for 6 s. If the origin is really lost, that delays such a catch-up by 4.5 s.
+That did not cover a longer cut, so [bug 460](460-staggered-heal-starts-copy.md) changed when the 6 s start.
 
 ## Two waits that are needed
 

@@ -241,6 +241,7 @@ final class Importer {
       selectSource(stream);
       stream.restartIfStalled();
       stream.sampleBacklog();
+      listAwaitedOrigins(stream).forEach(origin -> origin.getOriginTimeout().markAwaited());
     }
     if (copier.isCopying()) {
       copier.tick();
@@ -342,26 +343,39 @@ final class Importer {
    * mutation, or no reachable site has the mutation that this one follows (S1).
    */
   private boolean needsCopy(InboundStream stream) {
-    RemoteSite source = stream.getSource();
-    if (!source.isReachable()
-        || !source.hasApplied(stream.getOrigin().getSite(), stream.getAppendedSequence() + 1)) {
-      return false;
-    }
-    Change blocked = stream.findBlockedMutation();
-    return (stream.isUnavailable()
-            && (source.equals(stream.getOrigin()) || !mayReturnSoon(stream.getOrigin())))
-        || (blocked != null
-            && origins.stream()
-                .anyMatch(
-                    site ->
-                        site.getSite() == blocked.getAfterOrigin()
-                            && !mayReturnSoon(site)
-                            && !site.isReachable())
-            && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
+    return (hasNextMutationAtSource(stream)
+            && stream.isUnavailable()
+            && stream.getSource().equals(stream.getOrigin()))
+        || listAwaitedOrigins(stream).stream()
+            .anyMatch(origin -> !sites.contains(origin) || origin.getOriginTimeout().hasExpired());
   }
 
-  private boolean mayReturnSoon(RemoteSite origin) {
-    return sites.contains(origin) && origin.mayReturnSoon();
+  private boolean hasNextMutationAtSource(InboundStream stream) {
+    RemoteSite source = stream.getSource();
+    return source.isReachable()
+        && source.hasApplied(stream.getOrigin().getSite(), stream.getAppendedSequence() + 1);
+  }
+
+  /**
+   * Returns the origins whose logs {@code stream} needs, unless it takes a copy from its source. A
+   * relay has only its history, so the origin may still have a mutation that is unavailable there.
+   */
+  private List<RemoteSite> listAwaitedOrigins(InboundStream stream) {
+    if (!hasNextMutationAtSource(stream)) {
+      return List.of();
+    }
+    List<RemoteSite> awaited = new ArrayList<>();
+    if (stream.isUnavailable() && !stream.getSource().equals(stream.getOrigin())) {
+      awaited.add(stream.getOrigin());
+    }
+    Change blocked = stream.findBlockedMutation();
+    if (blocked != null
+        && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty()) {
+      origins.stream()
+          .filter(site -> site.getSite() == blocked.getAfterOrigin() && !site.isReachable())
+          .forEach(awaited::add);
+    }
+    return awaited;
   }
 
   private void restartStreams() {

@@ -18,7 +18,6 @@ import java.util.List;
 public final class RemoteSite implements SourceSite {
   // Longer than a failover at that site, which requests wait out.
   private static final long REACHABILITY_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
-  private static final long SHORT_OUTAGE_NANOS = Duration.ofSeconds(6).toNanos();
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long BROADCAST_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long EPOCH_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
@@ -31,6 +30,7 @@ public final class RemoteSite implements SourceSite {
   private final PauseDetector pauseDetector;
   private final BulkFlow streamFlow;
   private final BulkFlow copyFlow;
+  private final OriginTimeout originTimeout = new OriginTimeout();
   private SiteStatus status;
   private int leaderNode = UNKNOWN_NODE;
   private long statusNanos;
@@ -89,9 +89,8 @@ public final class RemoteSite implements SourceSite {
     return !runtime.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
   }
 
-  /** S1: returns true if a replay from this site is more likely than the need for a copy. */
-  boolean mayReturnSoon() {
-    return !runtime.hasReached(contactNanos + SHORT_OUTAGE_NANOS);
+  OriginTimeout getOriginTimeout() {
+    return originTimeout;
   }
 
   public boolean hasApplied(int origin, long sequence) {
@@ -178,6 +177,7 @@ public final class RemoteSite implements SourceSite {
   }
 
   void tick() {
+    originTimeout.tick(runtime.getNanos(), isReachable());
     if (isReachable()) {
       window.tick();
     } else {
