@@ -35,6 +35,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed; the rest is a limit |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed; the rest is a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
+| [424](424-rebuild-waits-for-joining-site.md) | A rebuild waits for ever if the only other site is still joining | open |
 
 ## Fixed, refuted or not reproduced
 
@@ -261,6 +262,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [411](411-many-partitions-exceed-checked-memory.md) | With hundreds of partitions, a node used gigabytes more memory than it checked at its start | fixed |
 | [420](420-long-commands-cannot-use-ipv6.md) | Long-running commands could not use an IPv6 address | fixed |
 | [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
+| [422](422-last-voter-confirms-clock-step.md) | A replica that became the only voter adopted a step of its wall clock at once | fixed |
+| [423](423-deletion-limit-starts-at-backward-step.md) | A new log's deletion limit started at a backward step of the wall clock | fixed |
 | [430](430-retired-site-blocks-its-takeover.md) | A site that a takeover had retired could not be taken over after the cut ended | fixed |
 | [431](431-resend-of-write-without-effect.md) | The resend of a write without effect undid a later write, despite its ID | fixed |
 | [460](460-staggered-heal-starts-copy.md) | A site took a copy after a cut that was within the retention | fixed |

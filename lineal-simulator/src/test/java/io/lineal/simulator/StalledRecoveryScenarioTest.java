@@ -63,6 +63,35 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 424: an empty site learns no cluster ID from a joining site",
+      withExceptions = AssertionError.class)
+  void rebuildIsRefusedIfTheOnlyOtherSiteIsStillJoining() {
+    int addedSite = runSetUp(this::stopAddedSiteWhileJoining);
+    destroySiteZero();
+    cluster.getNodes(addedSite).forEach(Node::start);
+
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state())
+        .isEqualTo(State.SOURCELESS);
+  }
+
+  /** Leaves site 0 and a new site, which crashes once it has logged the cluster's ID. */
+  private int stopAddedSiteWhileJoining() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    int addedSite = cluster.siteChanger.addSite(1);
+    waitUntil(() -> cluster.timelines.getMembership(addedSite).clusterId() != 0);
+    cluster.getNodes(addedSite).forEach(Node::crash);
+    assertThat(cluster.timelines.getOwnMember(addedSite).phase()).isEqualTo(Member.Phase.JOINING);
+    return addedSite;
+  }
+
+  @Test
   void loneSiteDropsTwoAddedSitesThatAreLost() {
     awaitVersion(update(0, KEY, "name"));
     cluster.siteChanger.removeSite(1);

@@ -56,6 +56,7 @@ public final class ExpiryClock {
     this.startNanos = scheduler.getNanos();
     this.startWallMillis = scheduler.getExpiryWallMillis();
     this.slewedMillis = startWallMillis;
+    this.wasAwaitingSync = scheduler.isWallClockAwaitingSync();
   }
 
   /** Returns true if {@code record} has an expiry time that this clock has reached. */
@@ -89,7 +90,9 @@ public final class ExpiryClock {
    */
   public long getDeletionLimitMillis() {
     if (!deletionLimit.isKnown() && (confirmed || getUptimeMillis() >= PEER_WAIT_MILLIS)) {
-      deletionLimit.startAt(getEarliestMillis(), confirmed, getUptimeMillis());
+      // The slewed time omits a backward step, after which the limit would lag for an hour.
+      long startMillis = confirmed ? getSlewedMillis() : getEarliestMillis();
+      deletionLimit.startAt(startMillis, confirmed, getUptimeMillis());
     }
     int rate = confirmed ? MAX_RATE : 1;
     return deletionLimit.isKnown()
@@ -208,14 +211,16 @@ public final class ExpiryClock {
     }
     long medianMillis = computeLowerMedian();
     boolean countsSites = otherSiteCount > 0;
+    long agreeingPeerCount = peers.countAgreeing(countsSites, medianMillis - uptimeMillis);
     long agreeingCount =
-        peers.countAgreeing(countsSites, medianMillis - uptimeMillis)
+        agreeingPeerCount
             + (!scheduler.isWallClockAwaitingSync()
                     && PeerClocks.mayAgree(medianMillis, scheduler.getExpiryWallMillis())
                 ? 1
                 : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
-      confirmTime(medianMillis);
+      // E5: a forward step that no peer and no time daemon confirms is slewed.
+      confirmTime(agreeingPeerCount > 0 || wasAwaitingSync ? medianMillis : getEarliestMillis());
     } else if (isBehindLimit(medianMillis) && !isBehindLimit(computeUpperMedian())) {
       confirmTime(computeUpperMedian());
     }

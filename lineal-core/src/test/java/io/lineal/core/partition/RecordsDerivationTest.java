@@ -122,7 +122,10 @@ class RecordsDerivationTest {
 
   private Records createRecords() {
     RecordStore store = createStub(RecordStore.class, this::handleStoreCall);
-    Scheduler scheduler = createStub(Scheduler.class, (_, _, _) -> 0L);
+    Scheduler scheduler =
+        createStub(
+            Scheduler.class,
+            (_, method, _) -> method.getReturnType() == boolean.class ? (Object) false : 0L);
     ExpiryClock clock = new ExpiryClock(scheduler);
     ReplicaRuntime runtime =
         new ReplicaRuntime(
