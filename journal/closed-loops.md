@@ -45,10 +45,22 @@ The price: a closed loop is recognized after about 0.8 s, and then loses 3% to t
 `ShardPacer` sees the requests of all leaders of a thread. While 375 a second arrive with another one unanswered, every leader waits for the end of the interval, and one system call per queue
 node sends all their entries. A lone writer never overlaps itself, so it never waits. In the model, 128 partitions with 1,500 requests a second append at 125 moments a second.
 
-The price is up to 8 ms on the writes of a busy shard, which is what four partitions always paid.
+This change alone, on one site of four nodes with one shard each and 256 partitions, at 7,000 writes and 37,000 reads a second. The builds alternated on an oversubscribed machine, at a load average of 57 to 91:
+
+| | By partition | By shard |
+| --- | --- | --- |
+| Storage cores, without the compilers | 1.84; 2.02 | 1.48; 1.87 |
+| Queue cores | 0.64; 0.92 | 0.32; 0.39 |
+| The queue's disk writes, MB/s | 35; 35 | 12; 14 |
+| Write median, ms | 2.5; 1.7 | 9.0; 8.1 |
+| Write p99, ms | 15; 9 | 26; 22 |
+
+An earlier pair said the opposite: 1.45 cores in all by partition at a load average of 105, and 2.16 by shard, with a profiler attached, at 79. A starved thread batches by itself, which is my explanation.
+
+The price is up to 8 ms on the writes of a busy shard, which is what four partitions always paid: they had a median of 6.7 ms and a p99 of 24 on that machine, with 0.93 cores.
 
 ## What is left of the cost of partitions
 
-Four nodes with 256 partitions used 1.0 to 1.2 cores when idle, and with 4 partitions 0.17. Of that, 46% is the replicas' 50 ms tick, at about 45 us each, and 20% is the heartbeats and statuses that it sends.
+Four nodes with 256 partitions used 0.9 to 1.2 cores when idle, and with 4 partitions 0.17. Of that, 46% is the replicas' 50 ms tick, at about 45 us each, and 20% is the heartbeats and statuses that it sends.
 The tick's profile is flat: its largest part, the test whether the queue is reachable, has 6.5%. So the next design is to stop ticking an idle partition, and to let
 one message per shard and peer stand for all its heartbeats and statuses. Every timeout of `health` and `role` assumes the 50 ms, so that needs the simulator to run several partitions first.
