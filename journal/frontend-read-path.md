@@ -263,8 +263,11 @@ On an idle 32-core machine, one run each, with the fence check and all other cha
 | Reads/s for each core, 1,024 connections | 30,465 | 39,604 | Twice as many |
 | Writes/s, 48 connections | 6,443 | 31,641 | Three times as many |
 
-Both read goals were missed. The first was bound by the longest pause between two fence checks: 48 connections in 1.2 ms are 40,000 reads/s.
+Both read goals were missed. The first was bound by the longest pause between two fence checks: 48 connections in 1.2 ms are 40,000 reads/s. That pause has since been deleted.
 The second needs 16 µs for a read, with the queue nodes' share, which is what Valkey takes at its 62,000 reads/s on one thread, with no fence check.
+
+Reading plaintext connections through `ThreadReceiveBuffer`, with a copy into an array, was built and not kept. The profile promised 4%. Three alternating runs on the busy machine gave 30,600, 45,400 and 43,700 reads/s for each core without it,
+and 44,300, 47,500 and 64,100 with it: each pair favours it, but the noise is ten times the expected gain. Not tried: `io_uring` to batch the system calls, and encoding a reply straight from the cache into the socket.
 
 ## The default HTTP read
 
