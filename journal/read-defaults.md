@@ -73,3 +73,14 @@ repeated write IDs, at two sites. A run of 60,000 stopped no replica. Reading th
 
 - A deadline 2^63 ns in the past passed validation, and compared as the distant future a moment later.
 - If a front end's reply failed or could not be encoded, its connection waited for it until the idle timeout. It now closes.
+
+## Later: a token lowers nothing
+
+Keeping a session's reads local was a wrong guess: a token that listed the key returned a replaced password throughout a cut ([bug 380](bugs/380-token-weakens-default-read.md)).
+A token and `ATLEAST` now only set a minimum version.
+
+| How a reply states its level | Outcome |
+| --- | --- |
+| A new frame type, and a new protocol version | Rejected. A new client could not use the nodes of 0.2.1, and neither could a node's own client during a rolling upgrade |
+| The reply's unused affected count, always | Rejected. A node's client names its levels, so replies between nodes would have changed before an upgrade is finalized |
+| That count, only if the node selected or raised the level | Chosen. Earlier clients ignore it |
