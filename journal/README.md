@@ -147,4 +147,5 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Our assumptions against the libraries' sources](library-assumptions.md)
 - [Reviews of the operations features, and of the purge and erasure](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)
+- [An independent check of 0.3.0](independent-check.md)
 - [Conflicting promises](conflicting-promises.md)
