@@ -79,6 +79,13 @@ at a load average of over 100, which made cycles long. The figures are means ove
 | Both tasks before the write | 380 | 1,113 | 3,199 | 0.98 |
 | And replication and timers after it | 301 | 918 | 2,618 | 0.97 |
 
+With that order and the other changes of that time, the idle machine ran 600,000/s for 30 s, alternately. All four runs met every limit, and 800 us stayed the default.
+
+| Cycle | Server cores | Read median, ms | Its p99 |
+| --- | --- | --- | --- |
+| 800 us | 11.35, 11.40 | 1.4, 1.4 | 2.7, 2.8 |
+| 1,200 us | 10.90, 10.51 | 1.6, 1.6 | 3.2, 3.0 |
+
 ## Closed loops
 
 Cycles limit a client that awaits each reply to one request per cycle. A shard cannot see that from its input: a client with many threads sends at any time, because other shards answer at any time.
