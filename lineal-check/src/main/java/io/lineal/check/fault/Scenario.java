@@ -39,7 +39,7 @@ public enum Scenario {
       "Upgrades from --previous-release, rolls back, upgrades and finalizes; no request may fail (one round)",
       UpgradeScenarios::upgradeCluster),
   INTERRUPTED_UPGRADE(
-      "Kills and wipes nodes and cuts a site, with mixed builds and while finalizing (one round)",
+      "Freezes, kills and wipes nodes and cuts a site, with mixed builds and while finalizing (one round)",
       UpgradeScenarios::interruptUpgrade),
   ALTERED_RECORD(
       "Alters one of a million records on disk; verify must find and repair it (one round)",

@@ -79,6 +79,13 @@ final class UpgradeScenarios {
   /** Every failover, catch-up and copy here has a node of each build at one of its ends. */
   private void failMixedCluster() throws IOException, InterruptedException {
     SiteConfig site = context.config.getSite(context.drawSite());
+    for (NodeConfig node : site.storageNodes()) {
+      context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
+      context.expectIncrement(
+          "failovers",
+          site.id(),
+          () -> context.nodes.freezeNode(node, context.getFailoverDuration()));
+    }
     for (NodeConfig node : site.listNodes()) {
       context.nodes.killNode(node, context.getFailoverDuration());
       context.waitUntilReady();
