@@ -69,6 +69,23 @@ That is the same port as before whenever the port count divides the thread count
   It cannot see a new meaning of an old field, so only the real release decides.
 - `check --scenario upgrade` and `interrupted-upgrade` start the real 0.2.1. CI builds it from the history, which takes 14 s, and runs the first with two sites.
 
+All runs had two storage nodes and three queue nodes at each site, 300 background writes a second (100 in CI), and a busy machine.
+
+| Scenario | Sites | This build | Calls | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| `upgrade` | 3 | Before the first landing | 795,153 | 47 | The recorder's error below |
+| `interrupted-upgrade` | 3 | Before the first landing | 642,768 | 32 | Passed |
+| `upgrade` | 3 | 6776eb91 | 916,197 | 47 | Passed |
+| `upgrade`, in CI | 2 | 4d6262fe | 945,294 | 32 | One unknown outcome: [bug 350](bugs/350-condition-after-move-and-handover.md) |
+| `interrupted-upgrade`, with an 8 MiB cache | 3 | Before the fix of that bug | 478,688 operations | 32 | Passed |
+| `upgrade`, with that cache and the search for repairs | 3 | 4c0540e0 | 792,474 | 47 | Passed |
+| `interrupted-upgrade`, with frozen leaders too | 3 | 96e7f780 | 548,204 | 34 | Passed |
+
+A clean history does not prove a rollback: 0.2.1 replaces a store that it cannot read by a copy from its peer, and no client notices. So `upgrade` also fails if a node logs such a repair.
+
+The commands of both builds were also run one after another, as an operator would. The old `cluster restart` rolled a node back, and refused after `finalize`. An old node of either kind exited on its marked directory,
+and did not serve with an empty one.
+
 The first run of `upgrade` reported 20 stale default reads. All were HTTP reads with a token at nodes of 0.2.1, which documents them as `MONOTONIC`. The recorder now notes that level for those calls alone.
 
 `finalize` took 0.7 s for 15 nodes under load. A restart takes 4 s for a queue node and 16 s for a storage node, most of which is its warm-up.
