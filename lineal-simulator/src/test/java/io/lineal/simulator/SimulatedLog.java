@@ -57,6 +57,8 @@ final class SimulatedLog {
    * {@code onCommit} sees each entry at the moment from which it can no longer be lost, and {@code
    * onTrim} the last entry of each trimmed range.
    */
+  private long maxLatencyNanos = 3 * MILLISECOND;
+
   SimulatedLog(
       Environment environment,
       FaultRates rates,
@@ -144,6 +146,10 @@ final class SimulatedLog {
     Silence silence = new Silence(affected, environment.loop.getNanos());
     silences.add(silence);
     return () -> silences.remove(silence);
+  }
+
+  void setMaxLatency(long nanos) {
+    maxLatencyNanos = nanos;
   }
 
   /** Answers fence checks, but delays the replies until the returned action runs. */
@@ -275,7 +281,7 @@ final class SimulatedLog {
   private long drawLatency() {
     return environment.drawFault(rates.logDelay())
         ? environment.drawDuration(5 * MILLISECOND, SECOND)
-        : environment.random.nextLong(100 * MICROSECOND, 3 * MILLISECOND);
+        : environment.random.nextLong(100 * MICROSECOND, maxLatencyNanos);
   }
 
   private final class SimulatedWriter implements PartitionLog.Writer {

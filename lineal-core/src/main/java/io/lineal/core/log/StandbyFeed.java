@@ -41,6 +41,9 @@ public final class StandbyFeed {
   private boolean confirming;
   private boolean caughtUp;
 
+  /** At the last status. Writers that await their replies add many entries before the next one. */
+  private long lagEntries;
+
   /** True if the standby was current at some time since its last start, silence or copy. */
   private boolean wasCurrent;
 
@@ -122,7 +125,7 @@ public final class StandbyFeed {
   public boolean isCurrent() {
     return status != null
         && !status.copying()
-        && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
+        && lagEntries <= MAX_SYNCHRONIZED_LAG_ENTRIES
         && !runtime.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
@@ -208,9 +211,8 @@ public final class StandbyFeed {
     }
     wasCurrent &= !restarted && isLive() && !latest.copying();
     status = latest;
-    caughtUp =
-        latest.warm()
-            && state.getPosition() - latest.appliedPosition() <= MAX_CAUGHT_UP_LAG_ENTRIES;
+    lagEntries = state.getPosition() - latest.appliedPosition();
+    caughtUp = latest.warm() && lagEntries <= MAX_CAUGHT_UP_LAG_ENTRIES;
     statusNanos = runtime.getNanos();
     wasCurrent |= isCurrent();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
