@@ -127,7 +127,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The benchmark's method](benchmark-method.md)
 - [The baseline](baseline.md)
 - [Measuring the speed goals](speed-measurements.md)
-- [Where the main job's time goes](where-the-time-goes.md)
+- [Where the main job's time goes](where-the-time-goes.md), and [after the fence check](time-after-the-fence-check.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
 - [Comparing with Valkey and MongoDB](peers.md)
 - [YCSB as an outside check](ycsb.md)

@@ -234,3 +234,26 @@ The other two comparisons of `d24696b5` ran on 8 vCPUs, alternately. No run met 
 
 From disk that is 1.8 times 0.1.0, which is saturated there and so at its most efficient. In memory it is 1.02 times the baseline, with both saturated.
 Unfinished series of `13524c26` on other machines gave 17,500 and 17,800 against 10,200 to 11,700 from disk, and 59,900 against 58,800 and 58,900 in memory.
+
+## 0.2.1 against 0.2.0
+
+Five sites on 32 vCPUs with default settings, in three alternating runs of `6017b11b` and `d4b05f2a`:
+
+```text
+bin/lineal cluster start --directory D
+bin/lineal bench --directory D --workload workloads/peak.toml --records 100000 --rate 300000 --warmup 40 --duration 20
+```
+
+| | 0.2.0 | 0.2.1 |
+| --- | --- | --- |
+| Operations/s per server core | 36,900; 43,800; 42,600 | 33,500; 38,000; 36,900 |
+| Local read p99, ms | 2.8; 2.0; 2.2 | **11.1; 10.8; 10.7** |
+| Multi-read p99, ms | 5.1; 4.4; 4.6 | **14.6; 14.9; 13.9** |
+| Failed requests or wrong answers | 0 | 0 |
+
+By the medians, 0.2.1 serves 0.87 times as much per core. It misses the limits of local reads, because each `MONOTONIC` or session read [waits for a commit](bugs/020-lease-outlasts-uncounted-pause.md) at its site.
+The host stole 1.1% and 0.5% of the first run of each build, and under 0.1% of the others.
+
+With all 2 million records, one disturbed run of `858e1427` answered 400,000 operations/s for 10 minutes without an error, at a local read p99 of **36 ms**; **no window met the limits**.
+Offered 2,150,000, it answered 807,000. [The journal](where-the-time-goes.md) shows where the time goes.
+

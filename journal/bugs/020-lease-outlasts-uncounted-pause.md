@@ -32,7 +32,7 @@ The clock is raised to an offset, not by an amount, so the partitions and sites 
   A cut-off site must write without one (G16), and a cluster's only site has none. `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
 - A round trip bounds a clock no closer than its own length, so that much of a pause goes uncounted. Nothing is counted by a site whose leader has changed during the pause, since its new clock has no bound.
 
-**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../../docs/performance.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.
+**Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../speed-measurements.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.
 A load of reads alone now appends entries, as `LATEST` reads do, and
 waiting reads count against the replica's memory limit. A new leader still waits for `failover.lease`, although nothing depends on that any more.
 In 0.3.0 a [fence check](../read-path.md) has replaced that commit, and the wait is gone.

@@ -267,6 +267,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [430](430-retired-site-blocks-its-takeover.md) | A site that a takeover had retired could not be taken over after the cut ended | fixed |
 | [431](431-resend-of-write-without-effect.md) | The resend of a write without effect undid a later write, despite its ID | fixed |
 | [460](460-staggered-heal-starts-copy.md) | A site took a copy after a cut that was within the retention | fixed |
+| [470](470-busy-leader-keeps-its-partitions.md) | A busy leader never gives its partitions back | fixed |
 
 ## Leads
 
