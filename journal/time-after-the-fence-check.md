@@ -67,6 +67,18 @@ On this machine a small message costs 20 to 30 us at its receiver, so the count 
 | The same, writes/s | Redis 32,700 against 6,400; HTTP 26,600 against 6,500 |
 | 1,024 connections, reads/s per core | Redis 41,000 against 29,400; HTTP 32,200 against 19,100 |
 
+The five login workloads ran once each on `acb84410`, at 300,000/s with 200,000 records for 20 s. **All five runs were disturbed.**
+
+| Workload | Stolen, % | Server cores | Local read p99, ms | Within every limit |
+| --- | --- | --- | --- | --- |
+| `login-morning.toml` | 1.1 | 10.4 | 3.3 | Yes |
+| `login-guessing.toml` | 1.1 | 11.9 | 3.5 | Yes |
+| `login-home-page.toml` | 26 | 14.0 | 1,040 | No; the generator fell behind |
+| `login-holiday.toml` | 21 | 17.6 | 48 | No |
+| `login-launch.toml` | 18 | 18.7 | 239 | No; 0.2% refused |
+
+Half the main job's rate takes nearly as many cores, so most of the cost is per cycle, not per operation.
+
 ## Uncommon traps
 
 Storage nodes run without them, which also turns off some of the compiler's intrinsics. At 800,000/s on `e8397ef5`, in alternating runs, shards took 10.0 and 10.3 cores so, 9.5 and 9.4 with the JVM's default,
