@@ -35,8 +35,8 @@ final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
   private static final String SUFFIX = ".segment";
   private static final int MIN_SPARE_COUNT = 2;
-  private static final int FILL_CHUNK_BYTES = 1 << 20;
-  private static final int FILL_PAUSE_FACTOR = 3;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Stays free for ZooKeeper, without whose writes no log can be trimmed. */
   private static final int RESERVED_BYTES = 16 << 20;
@@ -51,7 +51,8 @@ final class SegmentPool implements Closeable {
   private final JournalSegment.ReadChannelOpener opener;
   private final Map<Integer, JournalSegment> segments = new ConcurrentHashMap<>();
   private final BlockingQueue<JournalSegment> spares = new LinkedBlockingQueue<>();
-  private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
+  private final ByteBuffer zeros = DirectIo.allocateBuffer(MAX_CHUNK_BYTES);
+  private final FillPacer pacer = new FillPacer();
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile long capacityBytes = Long.MAX_VALUE;
   private volatile boolean diskFull;
@@ -113,9 +114,10 @@ final class SegmentPool implements Closeable {
   /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
   @Nullable JournalSegment takeSpare() throws InterruptedException {
     lastTakeNanos = System.nanoTime();
+    pacer.recordSegmentStart(lastTakeNanos);
     JournalSegment spare = spares.poll();
     while (spare == null && !diskFull) {
-      spare = spares.poll(10, TimeUnit.MILLISECONDS);
+      spare = spares.poll(POLL_NANOS, TimeUnit.NANOSECONDS);
     }
     lastTakeFailed = spare == null;
     return spare;
@@ -218,12 +220,8 @@ final class SegmentPool implements Closeable {
       // A failed attempt must not keep the disk's last blocks.
       channel.truncate(0);
       checkFreeSpace();
-      for (long offset = 0; offset < SEGMENT_BYTES; ) {
-        zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
-        long startNanos = System.nanoTime();
-        offset += channel.write(zeros, offset);
-        pauseAfterSlowFill(System.nanoTime() - startNanos);
-      }
+      fillWithZeros(channel);
+
       channel.write(SegmentFormat.encodeHeader(Header.SPARE, System.currentTimeMillis()), 0);
     }
     int number = 0;
@@ -246,13 +244,28 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  /** Leaves most of a slow disk to the journal's writes, unless the last spare has been taken. */
-  private void pauseAfterSlowFill(long fillNanos) throws InterruptedException {
-    if (fillNanos > JournalWriter.SLOW_WRITE_NANOS) {
-      long endNanos = System.nanoTime() + FILL_PAUSE_FACTOR * fillNanos;
-      while (!spares.isEmpty() && System.nanoTime() - endNanos < 0) {
-        Thread.sleep(10);
-      }
+  /** Leaves most of the disk to the journal's writes, unless the last spare has been taken. */
+  private void fillWithZeros(FileChannel channel) throws IOException, InterruptedException {
+    boolean isDiskSlow = false;
+    for (long offset = 0; offset < SEGMENT_BYTES; ) {
+      // Small writes would use up a disk that limits its operations per second.
+      int chunkBytes = isDiskSlow || spares.isEmpty() ? MAX_CHUNK_BYTES : FillPacer.CHUNK_BYTES;
+      long startNanos = System.nanoTime();
+      offset +=
+          channel.write(
+              zeros.clear().limit((int) Math.min(chunkBytes, SEGMENT_BYTES - offset)), offset);
+      long writeNanos = System.nanoTime() - startNanos;
+      isDiskSlow |= writeNanos > JournalWriter.SLOW_WRITE_NANOS;
+      pauseWhileSpareRemains(pacer.computePauseNanos(chunkBytes, writeNanos));
+    }
+  }
+
+  private void pauseWhileSpareRemains(long pauseNanos) throws InterruptedException {
+    long endNanos = System.nanoTime() + pauseNanos;
+    for (long remainingNanos = pauseNanos;
+        remainingNanos > 0 && !spares.isEmpty();
+        remainingNanos = endNanos - System.nanoTime()) {
+      TimeUnit.NANOSECONDS.sleep(Math.min(remainingNanos, POLL_NANOS));
     }
   }
 

@@ -1,0 +1,43 @@
+package io.lineal.queue.journal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class FillPacerTest {
+  private static final int CHUNK_COUNT = SegmentFormat.SEGMENT_BYTES / FillPacer.CHUNK_BYTES;
+
+  private final FillPacer pacer = new FillPacer();
+
+  private long computeFillNanos(long writeNanos) {
+    return CHUNK_COUNT * (writeNanos + pacer.computePauseNanos(FillPacer.CHUNK_BYTES, writeNanos));
+  }
+
+  @Test
+  void fillsTheFirstSparesWithoutPauses() {
+    pacer.recordSegmentStart(SECONDS.toNanos(100));
+
+    assertThat(computeFillNanos(0)).isZero();
+  }
+
+  @Test
+  void endsAFillBeforeTheJournalNeedsTheNextSpare() {
+    pacer.recordSegmentStart(0);
+    pacer.recordSegmentStart(SECONDS.toNanos(2));
+
+    assertThat(computeFillNanos(MILLISECONDS.toNanos(1))).isEqualTo(MILLISECONDS.toNanos(1500));
+
+    pacer.recordSegmentStart(SECONDS.toNanos(3600));
+
+    assertThat(computeFillNanos(0)).isLessThan(SECONDS.toNanos(4));
+  }
+
+  @Test
+  void takesAQuarterOfASlowDisk() {
+    long writeNanos = MILLISECONDS.toNanos(100);
+
+    assertThat(computeFillNanos(writeNanos)).isEqualTo(4 * CHUNK_COUNT * writeNanos);
+  }
+}
