@@ -59,6 +59,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Queue nodes with empty or old disks](queue-old-disks.md)
 - [One queue node with two disks](queue-disk-registration.md)
 - [The first start of a site with many queue nodes](queue-first-start.md)
+- [Queue groups](queue-groups.md)
 - [The queue's use of the disk](queue-disk-use.md)
 - [The bookie's input buffer](queue-input-buffer.md)
 

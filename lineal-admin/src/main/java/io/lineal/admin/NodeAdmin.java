@@ -13,6 +13,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.admin.MembershipCommand;
 import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainQueueGroup;
 import io.lineal.protocol.admin.MembershipCommand.DrainQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.DrainStorageNode;
 import io.lineal.protocol.admin.MembershipCommand.ListNodes;
@@ -22,15 +23,18 @@ import io.lineal.protocol.admin.MembershipCommand.RemoveStorageNode;
 import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.server.QueueAddresses;
 import io.lineal.status.MembershipReport;
+import io.lineal.status.MembershipReport.QueueMember;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +72,15 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
                   queue.zookeeperPort(),
                   queue.quorumPort(),
                   queue.electionPort(),
-                  queue.repairPort()));
+                  queue.repairPort(),
+                  queue.group()));
     };
+  }
+
+  public void addNodes(List<? extends NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      var _ = addNode(node);
+    }
   }
 
   public MembershipReport drainNode(NodeConfig node) throws IOException {
@@ -79,15 +90,30 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
             : new DrainStorageNode(node.name()));
   }
 
+  /** Drains {@code nodes}. If they include all of one of several queue groups, it drains that. */
+  public void drainNodes(List<? extends NodeConfig> nodes) throws IOException {
+    List<String> names = nodes.stream().map(NodeAdmin::getMemberName).toList();
+    Map<Integer, List<QueueMember>> membersByGroup =
+        listNodes().queueNodes().stream().collect(Collectors.groupingBy(QueueMember::group));
+    for (Map.Entry<Integer, List<QueueMember>> group : membersByGroup.entrySet()) {
+      if (membersByGroup.size() > 1
+          && group.getValue().stream()
+              .allMatch(node -> node.draining() || names.contains(node.address()))) {
+        var _ = runCommand(new DrainQueueGroup(group.getKey()));
+      }
+    }
+    for (NodeConfig node : nodes) {
+      var _ = drainNode(node);
+    }
+  }
+
   /** Drains those of {@code nodes} that are members, waits for that, and removes them. */
   public MembershipReport removeNodes(List<? extends NodeConfig> nodes, Duration timeout)
       throws IOException {
     MembershipReport report = listNodes();
     List<? extends NodeConfig> members =
         nodes.stream().filter(node -> report.isMember(getMemberName(node))).toList();
-    for (NodeConfig node : members) {
-      var _ = drainNode(node);
-    }
+    drainNodes(members);
     var _ = waitUntilSettled(members, timeout);
     for (NodeConfig node : members) {
       var _ =

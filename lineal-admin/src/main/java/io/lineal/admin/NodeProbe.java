@@ -68,7 +68,7 @@ public final class NodeProbe {
     SiteConfig site = config.getSite(node.site());
     try {
       return QueueNode.isReady(
-          QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)),
+          QueueAddresses.listForSite(site).addresses().get(site.queueNodes().indexOf(node)),
           QueueAddresses.describeSite(config, node.site()),
           loadTls(config, identity));
     } catch (IOException invalidCertificate) {

@@ -1,6 +1,6 @@
 package io.lineal.admin;
 
-import io.lineal.queue.QueueLayout;
+import io.lineal.queue.QueueGroups;
 import io.lineal.status.MembershipReport;
 import io.lineal.status.MembershipReport.QueueMember;
 import java.io.IOException;
@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Follows a site's queue until it has the copies and votes that its nodes allow. The planner counts
@@ -35,7 +36,13 @@ final class QueueGrowth {
     List<QueueMember> members =
         report.queueNodes().stream().filter(node -> !node.draining()).toList();
     int targetCount =
-        new QueueLayout(members.stream().map(QueueGrowth::getHost).toList()).computeCopyCount();
+        new QueueGroups(
+                members.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            QueueMember::group,
+                            Collectors.mapping(QueueGrowth::getHost, Collectors.toList()))))
+            .computeVoterCount();
     long voterCount = members.stream().filter(QueueMember::voter).count();
     if (voterCount >= targetCount) {
       return true;

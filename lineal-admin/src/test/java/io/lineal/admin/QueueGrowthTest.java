@@ -50,6 +50,7 @@ class QueueGrowthTest {
                 index ->
                     new QueueMember(
                         "host" + index + ":1",
+                        /* group= */ 1,
                         /* draining= */ false,
                         index < readyCount,
                         index < voterCount,

@@ -33,6 +33,9 @@ final class MembershipPrinter {
           node.replicaCount(),
           node.leaderCount());
     }
+    boolean hasGroups =
+        report.queueNodes().stream()
+            .anyMatch(node -> node.group() != QueueNodeConfig.DEFAULT_GROUP);
     for (MembershipReport.QueueMember node : report.queueNodes()) {
       String name =
           queueNodes.stream()
@@ -42,12 +45,13 @@ final class MembershipPrinter {
               .orElse("queue node");
       out.printf(
           Locale.ROOT,
-          "%-24s %-21s %-20s %d logs, ZooKeeper %s%n",
+          "%-24s %-21s %-20s %d logs, ZooKeeper %s%s%n",
           name,
           node.address(),
           formatState(node.ready(), node.draining()),
           node.logCount(),
-          node.voter() ? "voter" : "observer");
+          node.voter() ? "voter" : "observer",
+          hasGroups ? ", group " + node.group() : "");
     }
     out.printf(
         "%s is %s%n",

@@ -51,6 +51,13 @@ final class NodeCommand {
         paramLabel = "N",
         description = "With --directory: creates and starts this many queue nodes at --site.")
     private int queueCount;
+
+    @Option(
+        names = "--queue-group",
+        paramLabel = "GROUP",
+        description =
+            "The group of the --queue-nodes; a new one needs 3. Default: ${DEFAULT-VALUE}.")
+    private int queueGroup = QueueNodeConfig.DEFAULT_GROUP;
   }
 
   private interface Change {
@@ -58,7 +65,7 @@ final class NodeCommand {
   }
 
   private interface NodeStep {
-    MembershipReport apply(NodeAdmin admin, NodeConfig node) throws IOException;
+    void apply(NodeAdmin admin, List<NodeConfig> nodes) throws IOException;
   }
 
   @Spec private CommandSpec spec;
@@ -93,7 +100,7 @@ final class NodeCommand {
     List<NodeConfig> nodes =
         names == null ? createNodes(cluster, newNodes) : findNodes(cluster, names);
     runChange(
-        cluster, findSite(cluster, nodes), printer, combineSteps(nodes, NodeAdmin::addNode, wait));
+        cluster, findSite(cluster, nodes), printer, combineSteps(nodes, NodeAdmin::addNodes, wait));
   }
 
   @Command(
@@ -111,7 +118,7 @@ final class NodeCommand {
         cluster,
         findSite(cluster, nodes),
         printer,
-        combineSteps(nodes, NodeAdmin::drainNode, wait));
+        combineSteps(nodes, NodeAdmin::drainNodes, wait));
   }
 
   @Command(
@@ -127,15 +134,23 @@ final class NodeCommand {
       throws IOException {
     List<NodeConfig> nodes = findNodes(cluster, names);
     Optional<LocalClusterEditor> local = cluster.attachLocalCluster();
+    if (local.isPresent()) {
+      checkRemainingGroups(findSite(cluster, nodes), nodes);
+    }
     runChange(
         cluster,
         findSite(cluster, nodes),
         printer,
         admin -> admin.removeNodes(nodes, wait.timeout));
     if (local.isPresent()) {
-      for (NodeConfig node : nodes) {
-        local.get().deleteNode(node);
-      }
+      local.get().deleteNodes(nodes);
+    }
+  }
+
+  /** The configuration of a local cluster is rewritten, and cannot list a part of a group. */
+  private static void checkRemainingGroups(SiteConfig site, List<NodeConfig> removed) {
+    if (site.countQueueGroups() > 1) {
+      var _ = site.withoutNodes(removed);
     }
   }
 
@@ -143,6 +158,7 @@ final class NodeCommand {
       throws IOException {
     Checks.checkRange("--storage-nodes", newNodes.storageCount, 0, MAX_NEW_NODE_COUNT);
     Checks.checkRange("--queue-nodes", newNodes.queueCount, 0, MAX_NEW_NODE_COUNT);
+    Checks.checkRange("--queue-group", newNodes.queueGroup, 1, QueueNodeConfig.MAX_GROUP);
     LocalClusterEditor local =
         cluster
             .attachLocalCluster()
@@ -154,11 +170,11 @@ final class NodeCommand {
     List<NodeConfig> nodes = new ArrayList<>();
     try (LinealClient client = cluster.connectToSelectedSite()) {
       NodeAdmin admin = new NodeAdmin(client, _ -> {});
-      for (int index = 0; index < newNodes.storageCount + newNodes.queueCount; index++) {
-        nodes.add(
-            index < newNodes.storageCount
-                ? local.addStorageNode(admin)
-                : local.addQueueNode(admin));
+      for (int index = 0; index < newNodes.storageCount; index++) {
+        nodes.add(local.addStorageNode(admin));
+      }
+      if (newNodes.queueCount > 0) {
+        nodes.addAll(local.addQueueNodes(admin, newNodes.queueCount, newNodes.queueGroup));
       }
     } catch (LinealException e) {
       throw new IOException(e.getMessage(), e);
@@ -188,12 +204,10 @@ final class NodeCommand {
     return cluster.readConfig().orElseThrow().getSite(nodes.getFirst().site());
   }
 
-  /** Returns a change that applies {@code step} to each node, and then waits for the moves. */
+  /** Returns a change that applies {@code step} to {@code nodes}, and then waits for the moves. */
   private static Change combineSteps(List<NodeConfig> nodes, NodeStep step, Wait wait) {
     return admin -> {
-      for (NodeConfig node : nodes) {
-        var _ = step.apply(admin, node);
-      }
+      step.apply(admin, nodes);
       return wait.timeout.isZero()
           ? admin.listNodes()
           : admin.waitUntilSettled(nodes, wait.timeout);

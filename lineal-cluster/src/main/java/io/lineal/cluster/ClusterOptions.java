@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param directory null for a temporary directory, which is deleted at the end
  * @param owned true if no process of the cluster may outlive this one
  * @param storageNodeCount per site
- * @param queueNodeCount per site
+ * @param queueNodeCount per group
+ * @param queueGroupCount per site
  * @param settings overrides of the configuration's settings, by key
  * @param secure true if a new cluster gets TLS and authentication on every port
  */
@@ -22,6 +23,7 @@ public record ClusterOptions(
     @Nullable Integer siteCount,
     @Nullable Integer storageNodeCount,
     @Nullable Integer queueNodeCount,
+    @Nullable Integer queueGroupCount,
     @Nullable Integer partitionCount,
     @Nullable Integer basePort,
     Map<String, String> settings,
@@ -35,12 +37,13 @@ public record ClusterOptions(
   }
 
   public static ClusterOptions forDirectory(Path directory) {
-    return new ClusterOptions(directory, false, null, null, null, null, null, Map.of(), false);
+    return new ClusterOptions(
+        directory, false, null, null, null, null, null, null, Map.of(), false);
   }
 
   /** Without a base port, the cluster takes the first free range of ports. */
   public static ClusterOptions forTemporaryDirectory() {
-    return new ClusterOptions(null, true, null, null, null, null, null, Map.of(), false);
+    return new ClusterOptions(null, true, null, null, null, null, null, null, Map.of(), false);
   }
 
   /** The cluster is then not owned: it outlives this process. */
@@ -51,6 +54,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         basePort,
         settings,
@@ -64,6 +68,7 @@ public record ClusterOptions(
         value,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         basePort,
         settings,
@@ -77,6 +82,7 @@ public record ClusterOptions(
         siteCount,
         value,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         basePort,
         settings,
@@ -90,6 +96,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         value,
+        queueGroupCount,
         partitionCount,
         basePort,
         settings,
@@ -103,6 +110,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         value,
         basePort,
         settings,
@@ -116,6 +124,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         value,
         settings,
@@ -129,6 +138,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         basePort,
         settings,
@@ -144,6 +154,7 @@ public record ClusterOptions(
         siteCount,
         storageNodeCount,
         queueNodeCount,
+        queueGroupCount,
         partitionCount,
         basePort,
         merged,

@@ -7,6 +7,7 @@ import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
@@ -14,6 +15,8 @@ import io.lineal.config.Units;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +48,7 @@ final class ClusterPlanner {
   };
 
   private static final int PROXY_PORT_OFFSET = 98;
-  private static final int MAX_STORAGE_NODE_COUNT = SitePlanner.computeMaxStorageNodeCount(1);
+
   private static final int MIN_BASE_PORT = 1024;
 
   /** The memory of a JVM beside its heap and its cache; about all of a queue node's. */
@@ -60,6 +63,7 @@ final class ClusterPlanner {
   private final ClusterDirectory directory;
   private final int siteCount;
   private final int storageNodeCount;
+  private final int groupSize;
   private final int queueNodeCount;
   private final int basePort;
 
@@ -68,18 +72,28 @@ final class ClusterPlanner {
     this.directory = directory;
     siteCount = requireNonNullElse(options.siteCount(), SITE_NAMES.size());
     storageNodeCount = requireNonNullElse(options.storageNodeCount(), 2);
-    queueNodeCount = requireNonNullElse(options.queueNodeCount(), 3);
+    groupSize = requireNonNullElse(options.queueNodeCount(), 3);
+    int groupCount = requireNonNullElse(options.queueGroupCount(), 1);
+    queueNodeCount = groupSize * groupCount;
     basePort = requireNonNullElse(options.basePort(), DEFAULT_BASE_PORT);
     Checks.checkRange("--sites", siteCount, 1, SITE_NAMES.size());
-    Checks.checkRange("--storage-nodes", storageNodeCount, 1, MAX_STORAGE_NODE_COUNT);
-    Checks.checkRange("--queue-nodes", queueNodeCount, 1, SitePlanner.MAX_QUEUE_NODE_COUNT);
+    Checks.checkRange("--queue-nodes", groupSize, 1, SitePlanner.MAX_GROUP_SIZE);
+    Checks.checkRange(
+        "--queue-groups", groupCount, 1, SitePlanner.MAX_QUEUE_NODE_COUNT / groupSize);
+    Checks.checkRange(
+        "--storage-nodes",
+        storageNodeCount,
+        1,
+        SitePlanner.computeMaxStorageNodeCount(/* respPortCount= */ 1, queueNodeCount));
     Checks.checkRange("--base-port", basePort, MIN_BASE_PORT, Address.MAX_PORT - MAX_PORT_COUNT);
   }
 
   ClusterConfig createConfig(Machine machine, long freeDiskBytes) {
     Settings settings = createSettings(machine, freeDiskBytes).withOverrides(options.settings());
     int respPortCount =
-        Math.min(settings.storageThreads(), SitePlanner.computeMaxRespPortCount(storageNodeCount));
+        Math.min(
+            settings.storageThreads(),
+            SitePlanner.computeMaxRespPortCount(storageNodeCount, queueNodeCount));
     return new ClusterConfig(
         // Nodes refuse peers of another name, such as a later cluster on the same ports.
         "local-" + UUID.randomUUID().toString().substring(0, 8),
@@ -97,7 +111,11 @@ final class ClusterPlanner {
     SiteConfig site = config.sites().getFirst();
     checkUnchanged("--sites", options.siteCount(), config.sites().size());
     checkUnchanged("--storage-nodes", options.storageNodeCount(), site.storageNodes().size());
-    checkUnchanged("--queue-nodes", options.queueNodeCount(), site.queueNodes().size());
+    checkUnchanged("--queue-groups", options.queueGroupCount(), site.countQueueGroups());
+    checkUnchanged(
+        "--queue-nodes",
+        options.queueNodeCount(),
+        site.queueNodes().size() / site.countQueueGroups());
     checkUnchanged("--partitions", options.partitionCount(), config.partitionCount());
     checkUnchanged("--base-port", options.basePort(), getBasePort(config));
     if (options.secure() && config.securityDirectory().isEmpty()) {
@@ -115,37 +133,48 @@ final class ClusterPlanner {
   }
 
   /**
-   * Returns another node for {@code site} on this machine, with the first name and ports that are
-   * not in use.
+   * Returns {@code count} more nodes for {@code site} on this machine, with the first names and
+   * ports that are not in use. Queue nodes join {@code queueGroup}.
    */
-  static NodeConfig planNode(
-      ClusterConfig config, int site, ProcessRole role, ClusterDirectory directory) {
+  static List<NodeConfig> planNodes(
+      ClusterConfig config,
+      int site,
+      ProcessRole role,
+      int count,
+      int queueGroup,
+      ClusterDirectory directory) {
     SiteConfig existing = config.getSite(site);
     SitePlanner planner =
         createSitePlanner(config, site, existing.name(), getFirstPort(config, existing), directory);
-    int id = findNextNodeId(config);
     int maxCount =
         role == ProcessRole.STORAGE
-            ? SitePlanner.computeMaxStorageNodeCount(planner.respPortCount())
+            ? SitePlanner.computeMaxStorageNodeCount(
+                planner.respPortCount(), /* queueNodeCount= */ 0)
             : SitePlanner.MAX_QUEUE_NODE_COUNT;
-    List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
-
-    return IntStream.range(0, maxCount)
-        .<NodeConfig>mapToObj(
-            index ->
-                role == ProcessRole.STORAGE
-                    ? planner.createStorageNode(id, index)
-                    : planner.createQueueNode(index))
-        .filter(node -> !usedNames.contains(node.name()))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ConfigException(
-                    String.format(
-                        Locale.ROOT,
-                        "a site of a local cluster has at most %d %s nodes",
-                        maxCount,
-                        role)));
+    List<NodeConfig> planned = new ArrayList<>();
+    for (int index = 0; index < maxCount && planned.size() < count; index++) {
+      NodeConfig node =
+          role == ProcessRole.STORAGE
+              ? planner.createStorageNode(findNextNodeId(config) + planned.size(), index)
+              : planner.createQueueNode(index).withGroup(queueGroup);
+      if (config.getNodes().stream()
+          .allMatch(
+              other ->
+                  !other.name().equals(node.name())
+                      && Collections.disjoint(other.getAllAddresses(), node.getAllAddresses()))) {
+        planned.add(node);
+      }
+    }
+    if (planned.size() < count) {
+      throw new ConfigException(
+          String.format(
+              Locale.ROOT,
+              "a site of a local cluster has at most %d %s nodes, and this one has ports for %d more",
+              maxCount,
+              role,
+              planned.size()));
+    }
+    return planned;
   }
 
   /** Returns a site with the node counts of the first one, on the first ports that no site has. */
@@ -167,7 +196,7 @@ final class ClusterPlanner {
         .createSite(
             findNextNodeId(config),
             first.storageNodes().size(),
-            first.queueNodes().size(),
+            first.queueNodes().stream().map(QueueNodeConfig::group).toList(),
             config.sites().stream()
                 .collect(Collectors.toMap(SiteConfig::name, _ -> ADDED_SITE_ROUND_TRIP)));
   }
@@ -254,7 +283,11 @@ final class ClusterPlanner {
             basePort + site * SitePlanner.PORT_COUNT,
             respPortCount,
             directory)
-        .createSite(site * storageNodeCount, storageNodeCount, queueNodeCount, roundTrips);
+        .createSite(
+            site * storageNodeCount,
+            storageNodeCount,
+            IntStream.range(0, queueNodeCount).mapToObj(index -> index / groupSize + 1).toList(),
+            roundTrips);
   }
 
   private static long roundDownToMebibytes(long bytes) {

@@ -9,6 +9,7 @@ import io.lineal.config.Address;
 import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.files.PrivateFiles;
 import io.lineal.security.SecurityAdmin;
@@ -191,31 +192,46 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Creates a node at the site of {@code admin}, makes it a member and starts it. It does not wait.
    */
-  public synchronized NodeConfig addNode(NodeAdmin admin, ProcessRole role) throws IOException {
+  public NodeConfig addNode(NodeAdmin admin, ProcessRole role) throws IOException {
+    return addNodes(admin, role, 1, QueueNodeConfig.DEFAULT_GROUP).getFirst();
+  }
+
+  /** Like {@link #addNode}, for {@code count} nodes. Queue nodes join {@code queueGroup}. */
+  public synchronized List<NodeConfig> addNodes(
+      NodeAdmin admin, ProcessRole role, int count, int queueGroup) throws IOException {
     int site = admin.client().getSite();
-    NodeConfig node;
+    List<NodeConfig> nodes;
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
-      node = ClusterPlanner.planNode(current, site, role, directory);
-      ListenPorts.checkAvailable(node.name(), node.getAllAddresses());
-      ClusterConfig changed = current.withSite(current.getSite(site).withNode(node));
+      nodes = ClusterPlanner.planNodes(current, site, role, count, queueGroup, directory);
+      for (NodeConfig node : nodes) {
+        ListenPorts.checkAvailable(node.name(), node.getAllAddresses());
+      }
+      ClusterConfig changed = current.withSite(current.getSite(site).withNodes(nodes));
       createMissingCertificates(changed);
-      var _ = admin.addNode(node);
+      for (NodeConfig node : nodes) {
+        var _ = admin.addNode(node);
+      }
       saveConfig(changed);
     }
-    startNode(node.name());
-    return node;
+    for (NodeConfig node : nodes) {
+      startNode(node.name());
+    }
+    return nodes;
   }
 
   /**
-   * Stops a node that {@link NodeAdmin} has removed, and deletes its data and its configuration.
+   * Stops nodes of one site that {@link NodeAdmin} has removed, and deletes their data and
+   * configuration.
    */
-  public synchronized void deleteNode(NodeConfig node) throws IOException {
-    stopNode(node.name());
-    FileTrees.deleteTree(node.dataDirectory());
+  public synchronized void deleteNodes(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      stopNode(node.name());
+      FileTrees.deleteTree(node.dataDirectory());
+    }
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
-      saveConfig(current.withSite(current.getSite(node.site()).withoutNode(node)));
+      saveConfig(current.withSite(current.getSite(nodes.getFirst().site()).withoutNodes(nodes)));
     }
   }
 

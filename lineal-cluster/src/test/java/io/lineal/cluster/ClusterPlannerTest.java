@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ClusterPlannerTest {
@@ -32,6 +36,25 @@ class ClusterPlannerTest {
         .contains("-XX:+UseZGC", "-Xmx2048m");
     assertThat(config.getRoundTrip(config.getSite("us-east").id(), config.getSite("ap-east").id()))
         .isEqualTo(Duration.ofMillis(140));
+  }
+
+  @Test
+  void fitsQueueGroupsAndAddedNodesIntoTheSitePorts() {
+    ClusterOptions options =
+        new ClusterOptions(DIRECTORY.root(), false, 2, 3, 3, 4, null, null, Map.of(), false);
+    ClusterConfig config = createConfig(options, LARGE, 80 * GIB);
+    List<NodeConfig> added =
+        ClusterPlanner.planNodes(config, 0, ProcessRole.QUEUE, 3, 5, DIRECTORY);
+
+    ClusterConfig grown = config.withSite(config.getSite(0).withNodes(added));
+
+    assertThat(grown.sites()).map(SiteConfig::countQueueGroups).containsExactly(5, 4);
+    assertThatThrownBy(
+            () -> ClusterPlanner.planNodes(grown, 0, ProcessRole.STORAGE, 3, 1, DIRECTORY))
+        .hasMessageContaining("has ports for 2 more");
+    assertThatThrownBy(() -> config.getSite(0).withNode(added.getFirst()))
+        .hasMessageContaining(
+            "group 5 of site us-west has only the queue nodes [us-west-queue-13]");
   }
 
   @Test

@@ -182,6 +182,7 @@ final class ConfigReader {
         "election_port",
         "repair_port",
         "http_port",
+        "group",
         "data_directory");
     QueueNodeConfig node =
         new QueueNodeConfig(
@@ -197,7 +198,10 @@ final class ConfigReader {
             readListenHost(section),
             section
                 .findValue("http_port", createCountParser(Address.MAX_PORT))
-                .orElse(StorageNodeConfig.NO_PORT));
+                .orElse(StorageNodeConfig.NO_PORT),
+            section
+                .findValue("group", createCountParser(QueueNodeConfig.MAX_GROUP))
+                .orElse(QueueNodeConfig.DEFAULT_GROUP));
     return section.createValidated(() -> validator.addNode(node));
   }
 

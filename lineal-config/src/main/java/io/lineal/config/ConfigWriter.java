@@ -52,6 +52,9 @@ final class ConfigWriter {
     }
     for (QueueNodeConfig node : site.queueNodes()) {
       appendNode("queue_nodes", node);
+      if (node.group() != QueueNodeConfig.DEFAULT_GROUP) {
+        appendValue("group", node.group());
+      }
       appendValue("bookie_port", node.bookiePort());
       appendValue("zookeeper_port", node.zookeeperPort());
       appendValue("quorum_port", node.quorumPort());

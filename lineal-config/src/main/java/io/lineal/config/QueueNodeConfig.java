@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * One queue node: a journal of log entries and a ZooKeeper peer.
  *
  * @param httpPort for health probes and metrics, or {@link StorageNodeConfig#NO_PORT}
+ * @param group the nodes of a site with the same value store the logs of the same partitions
  */
 public record QueueNodeConfig(
     int site,
@@ -21,11 +22,15 @@ public record QueueNodeConfig(
     int repairPort,
     Path dataDirectory,
     String listenHost,
-    int httpPort)
+    int httpPort,
+    int group)
     implements NodeConfig {
+  public static final int DEFAULT_GROUP = 1;
+  public static final int MAX_GROUP = 64;
 
   public QueueNodeConfig {
     Checks.checkName(name);
+    Checks.checkRange("the group of node " + name, group, 1, MAX_GROUP);
   }
 
   /** Creates a node that listens on {@code host}. */
@@ -50,7 +55,24 @@ public record QueueNodeConfig(
         repairPort,
         dataDirectory,
         host,
-        StorageNodeConfig.NO_PORT);
+        StorageNodeConfig.NO_PORT,
+        DEFAULT_GROUP);
+  }
+
+  public QueueNodeConfig withGroup(int value) {
+    return new QueueNodeConfig(
+        site,
+        name,
+        host,
+        bookiePort,
+        zookeeperPort,
+        quorumPort,
+        electionPort,
+        repairPort,
+        dataDirectory,
+        listenHost,
+        httpPort,
+        value);
   }
 
   public Address getBookieAddress() {

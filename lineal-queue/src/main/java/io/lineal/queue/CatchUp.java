@@ -331,23 +331,23 @@ final class CatchUp {
     }
     List<String> voters =
         membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList();
-    Set<List<String>> groups = new HashSet<>(metadata.listEnsembles(bookieId));
+    Set<List<String>> quorums = new HashSet<>(metadata.listEnsembles(bookieId));
     if (voters.contains(bookieId)) {
-      groups.add(voters);
+      quorums.add(voters);
     } else if (membership.findMember(bookieId).isEmpty()
         || !CatchUpRule.isHistoryKnown(voters.size(), selectStates(voters, states))) {
       return false;
     }
     boolean hasHistory = metadata.site() != null || !store.getInventory().isEmpty();
-    return groups.stream()
+    return quorums.stream()
         .allMatch(
-            group ->
+            quorum ->
                 CatchUpRule.isSatisfied(
-                    group.size(), directory.getState(), selectStates(group, states), hasHistory));
+                    quorum.size(), directory.getState(), selectStates(quorum, states), hasHistory));
   }
 
-  private static List<DiskState> selectStates(List<String> group, Map<String, DiskState> states) {
-    return group.stream().filter(states::containsKey).map(states::get).toList();
+  private static List<DiskState> selectStates(List<String> quorum, Map<String, DiskState> states) {
+    return quorum.stream().filter(states::containsKey).map(states::get).toList();
   }
 
   private void logCause(Map<String, DiskState> peerStates, Optional<Long> unknownLedgerId) {
@@ -378,7 +378,7 @@ final class CatchUp {
   private List<Peer> queryPeers() {
     Set<QueueNodeAddress> addresses = new LinkedHashSet<>(membership.listAddresses());
     if (getSite().queueId() == null) {
-      addresses.addAll(settings.nodes());
+      addresses.addAll(settings.nodes().addresses());
     }
     mismatches.clear();
     List<Peer> peers = new ArrayList<>();

@@ -107,13 +107,13 @@ final class Maintenance implements Closeable {
 
   private void storeNextStep(QueuePlanner planner) {
     QueueMembership planned = planner.planStep();
-    if (planned.equals(planner.membership())) {
+    if (planned.equals(planner.getMembership())) {
       return;
     }
     try {
       QueueMembership stored =
           storedMembership.update(
-              current -> current.equals(planner.membership()) ? planned : current);
+              current -> current.equals(planner.getMembership()) ? planned : current);
       LOG.info(
           "Queue membership {}: logs by node {}, stable={}",
           stored.version(),

@@ -32,7 +32,7 @@ final class PartitionLedgers {
   private final Supplier<QueueMembership> membership;
   private final CommittedPositions committedPositions;
   private final int partition;
-  private final int partitionCount;
+
   private final String path;
 
   PartitionLedgers(
@@ -47,7 +47,7 @@ final class PartitionLedgers {
     this.client = client;
     this.committedPositions = committedPositions;
     this.partition = partition;
-    partitionCount = site.identity().partitionCount();
+
     path = site.getLogsPath() + "/" + partition;
   }
 
@@ -110,7 +110,8 @@ final class PartitionLedgers {
 
   /** Returns this log's share of the journals of {@code ensemble}. */
   long getCapacityBytes(Ensemble ensemble) {
-    return client.getCapacityBytes(ensemble.bookieIds()) / partitionCount;
+    return client.getCapacityBytes(ensemble.bookieIds())
+        / membership.get().countLogsOfGroup(partition);
   }
 
   LoopClient getClient() {

@@ -2,9 +2,11 @@ package io.lineal.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.net.HostResolver;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.MetadataStore.Value;
 import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.ledger.QuorumWriter;
@@ -44,7 +46,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   private final EventLoop ownLoop = Channels.createLoop("queue-client");
   private final Map<ClientKey, LoopClient> clients = new ConcurrentHashMap<>();
   private final CommittedPositions committedPositions = new CommittedPositions();
-  private final List<QueueNodeAddress> configuredNodes;
+  private final ConfiguredNodes configuredNodes;
   private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
   private volatile @Nullable QueueNodeList offeredNodes;
@@ -52,21 +54,21 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   /**
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
    */
-  public QueueClient(SiteIdentity siteIdentity, List<QueueNodeAddress> nodes, @Nullable NodeTls tls)
+  public QueueClient(SiteIdentity siteIdentity, ConfiguredNodes nodes, @Nullable NodeTls tls)
       throws IOException {
     this(siteIdentity, nodes, tls, HostResolver.SYSTEM);
   }
 
   QueueClient(
       SiteIdentity siteIdentity,
-      List<QueueNodeAddress> nodes,
+      ConfiguredNodes nodes,
       @Nullable NodeTls tls,
       HostResolver resolver)
       throws IOException {
     this.tls = tls;
     this.resolver = resolver;
-    metadata = new MetadataStore(nodes, siteIdentity, tls);
-    configuredNodes = List.copyOf(nodes);
+    metadata = new MetadataStore(nodes.addresses(), siteIdentity, tls);
+    configuredNodes = nodes;
     membership =
         createSharedValue(
             QueueMembership.PATH, QueueMembership.FORMAT, QueueMembership.createUnstored(nodes));
@@ -92,7 +94,12 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       }
       QueueLayout.checkNewSite(configuredNodes);
       checkAllNodesReady();
-      byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode();
+      // U3: the previous release would take ZooKeeper files with groups for damaged ones.
+      FormatLevel level =
+          QueueMembership.createUnstored(configuredNodes).usesGroups()
+              ? FormatLevel.CURRENT
+              : FormatLevel.PREVIOUS;
+      byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode(level);
       metadata.compareAndSet(SiteRecord.PATH, MetadataStore.ABSENT, proposal, deadline);
       value = metadata.read(SiteRecord.PATH, deadline);
     }
@@ -111,9 +118,23 @@ public final class QueueClient implements LogProvider, AutoCloseable {
         membership.createIfAbsent(
             QueueMembership.createInitial(1, configuredNodes, identity.partitionCount()));
     metadata.setNodes(members.listAddresses());
+    logChangedGroups(members);
     warmUp(createWarmUpLog(stored));
     site = stored;
     return stored.queueId();
+  }
+
+  private void logChangedGroups(QueueMembership stored) {
+    for (QueueMember member : stored.members()) {
+      int index = configuredNodes.addresses().indexOf(member.address());
+      if (index >= 0 && configuredNodes.groups().get(index) != member.group()) {
+        LOG.warn(
+            "Queue node {} stays in group {}, although the configuration has group = {}. To change its group, remove it and add it again",
+            member.address().getBookieId(),
+            member.group(),
+            configuredNodes.groups().get(index));
+      }
+    }
   }
 
   /**
@@ -122,7 +143,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    * would then be a lost majority, and never serve.
    */
   private void checkAllNodesReady() throws IOException {
-    for (QueueNodeAddress node : configuredNodes) {
+    for (QueueNodeAddress node : configuredNodes.addresses()) {
       if (!QueueNode.isReady(node, metadata.getSite(), tls)) {
         throw new IOException(
             "a new site needs all its queue nodes, and " + node.getBookieId() + " is not ready");
@@ -207,6 +228,21 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   public QueueMembership updateMembership(UnaryOperator<QueueMembership> change)
       throws IOException {
     return membership.update(current -> QueueLayout.checkChange(current, change.apply(current)));
+  }
+
+  /** Adds a node, or ends its drain. Only a site with the {@link SiteMark} can have groups. */
+  public void addNode(QueueNodeAddress address, int group) throws IOException {
+    if (group != QueueNodeConfig.DEFAULT_GROUP
+        && metadata
+            .read(SiteRecord.PATH, new Deadline("reading the site's identity", JOIN_TIMEOUT))
+            .filter(value -> SiteRecord.isMarked(value.data()))
+            .isEmpty()) {
+      throw new IllegalArgumentException(
+          "group = "
+              + group
+              + " needs the current format level; run 'lineal upgrade finalize' first");
+    }
+    var _ = updateMembership(current -> current.addNode(address, group));
   }
 
   /**

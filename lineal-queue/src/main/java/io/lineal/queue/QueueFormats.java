@@ -18,7 +18,7 @@ public final class QueueFormats {
     versions.put("queue_identity", QueueIdentityFile.getVersion(level));
     versions.put("queue_disk_registry", DiskRegistry.VERSION);
     versions.put("queue_start_registry", StartRegistry.VERSION);
-    versions.put("queue_membership", QueueMembership.FORMAT.version());
+    versions.put("queue_membership", QueueMembership.getVersion(level));
     versions.put("queue_ledger_protocol", LedgerMessageCodec.getVersion(level));
     versions.put("queue_site_record", SiteRecord.getVersion(level));
     versions.put("queue_repair_protocol", RepairServer.VERSION);

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one queue node.
  *
- * @param nodes the site's queue nodes, in the same order on every node of a new site. Afterwards
- *     the stored {@link QueueMembership} replaces them.
  * @param nodeIndex this node's index in {@code nodes}
  * @param listenHost the host that the ports are bound to
  * @param maxFileAge the age at which a journal file is replaced, without its trimmed entries
@@ -22,31 +20,36 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueueNodeSettings(
     SiteIdentity site,
-    List<QueueNodeAddress> nodes,
+    ConfiguredNodes nodes,
     int nodeIndex,
     String listenHost,
     Path dataDirectory,
     Duration maxFileAge,
     @Nullable NodeTls tls) {
   public QueueNodeSettings {
-    nodes = List.copyOf(nodes);
-    if (nodes.size() == 2) {
+    int nodeCount = nodes.addresses().size();
+    if (nodeCount == 2) {
       throw new IllegalArgumentException("a site needs 1, or at least 3, queue nodes, not 2");
     }
-    if (nodeIndex < 0 || nodeIndex >= nodes.size()) {
+    if (nodeIndex < 0 || nodeIndex >= nodeCount) {
       throw new IllegalArgumentException(
-          "nodeIndex " + nodeIndex + " is outside 0.." + (nodes.size() - 1));
+          "nodeIndex " + nodeIndex + " is outside 0.." + (nodeCount - 1));
     }
   }
 
   /** Creates the settings of a node without TLS that listens on its advertised host. */
   public QueueNodeSettings(
       SiteIdentity site, List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
+    this(site, ConfiguredNodes.createSingleGroup(nodes), nodeIndex, dataDirectory);
+  }
+
+  public QueueNodeSettings(
+      SiteIdentity site, ConfiguredNodes nodes, int nodeIndex, Path dataDirectory) {
     this(
         site,
         nodes,
         nodeIndex,
-        nodes.get(nodeIndex).host(),
+        nodes.addresses().get(nodeIndex).host(),
         dataDirectory,
         Duration.ofDays(1),
         null);
@@ -59,6 +62,6 @@ public record QueueNodeSettings(
 
   /** Returns this node's address. */
   public QueueNodeAddress getAddress() {
-    return nodes.get(nodeIndex);
+    return nodes.addresses().get(nodeIndex);
   }
 }

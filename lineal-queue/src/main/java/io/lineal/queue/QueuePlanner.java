@@ -15,13 +15,9 @@ import java.util.stream.Stream;
  * Computes the next step towards an even spread of the logs and the votes over the hosts, with no
  * log and no vote on a draining node. Logs are relocated only while ZooKeeper's voters are settled,
  * and the reverse, because a log's relocation needs ZooKeeper and a change of voters interrupts it.
- *
- * @param statuses of the nodes that have caught up
+ * The steps here stay within one group; {@link GroupPlanner} has the others.
  */
-record QueuePlanner(
-    QueueMembership membership,
-    Map<Integer, LedgerChain> chains,
-    Map<QueueNodeAddress, PeerStatus> statuses) {
+final class QueuePlanner {
 
   private record Relocation(
       int partition,
@@ -29,6 +25,28 @@ record QueuePlanner(
       QueueMember target,
       boolean required,
       int countDifference) {}
+
+  private final QueueMembership membership;
+  private final Map<Integer, LedgerChain> chains;
+  private final Map<QueueNodeAddress, PeerStatus> statuses;
+  private final QueueGroups groups;
+  private final GroupPlanner groupPlanner;
+
+  /** {@code statuses} are those of the nodes that have caught up. */
+  QueuePlanner(
+      QueueMembership membership,
+      Map<Integer, LedgerChain> chains,
+      Map<QueueNodeAddress, PeerStatus> statuses) {
+    this.membership = membership;
+    this.chains = chains;
+    this.statuses = statuses;
+    groups = membership.getGroups();
+    groupPlanner = new GroupPlanner(membership, this::isReady);
+  }
+
+  QueueMembership getMembership() {
+    return membership;
+  }
 
   /** Returns {@code membership} itself if there is nothing to do now. */
   QueueMembership planStep() {
@@ -47,6 +65,7 @@ record QueuePlanner(
         .findFirst()
         .or(this::relocateLog)
         .or(this::changeVoter)
+        .or(groupPlanner::startTransfer)
         .orElseGet(this::markStableIfDone);
   }
 
@@ -57,14 +76,15 @@ record QueuePlanner(
    * any log has fewer.
    */
   private int computeTargetSize(List<QueueMember> current) {
-    List<String> hosts = membership.listStayingHosts();
+    List<String> hosts = listGroupHosts(current);
     boolean keepsFiveCopies =
         hosts.size() == 5
             && current.size() >= 5
             && streamPartitions()
+                .filter(partition -> membership.getGroup(partition) == current.getFirst().group())
                 .allMatch(partition -> membership.listHolders(partition).size() >= 5)
             && current.stream()
-                .anyMatch(member -> countOnHost(current, member) >= Quorums.getMajority(5));
+                .anyMatch(member -> member.countOnSameHost(current) >= Quorums.getMajority(5));
     return keepsFiveCopies ? 5 : Quorums.computeSpreadCopyCount(hosts);
   }
 
@@ -73,51 +93,58 @@ record QueuePlanner(
    * enough nodes on enough hosts are ready, because an even size needs more nodes and tolerates no
    * more failures.
    */
-  private int selectSize(int currentSize, int targetSize) {
-    return currentSize >= targetSize || canSpreadCopies(streamTargets(), targetSize)
+  private int selectSize(List<QueueMember> current, int currentSize) {
+    int targetSize = computeTargetSize(current);
+    return currentSize >= targetSize || canSpreadCopies(streamTargets(current).toList(), targetSize)
         ? targetSize
         : currentSize;
   }
 
   /** Returns true if {@code nodes} can hold {@code copyCount} with no avoidable host majority. */
-  private boolean canSpreadCopies(Stream<QueueMember> nodes, int copyCount) {
-    List<String> hosts = nodes.map(member -> member.address().host()).toList();
+  private boolean canSpreadCopies(List<QueueMember> nodes, int copyCount) {
+    List<String> hosts = nodes.stream().map(QueueMember::getHost).toList();
     return hosts.size() >= copyCount
         && (!Quorums.needsMajorityOnOneHost(hosts, copyCount)
-            || Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), copyCount));
+            || Quorums.needsMajorityOnOneHost(listGroupHosts(nodes), copyCount));
   }
 
   /** A voter's replacement is added before it is removed, so there may be one too many. */
   private int selectVoterCount() {
     List<QueueMember> voters = membership.listVoters();
     int stayingCount = (int) voters.stream().filter(voter -> !voter.isDraining()).count();
-    return selectSize(
-        Math.max(stayingCount, Quorums.computeCopyCount(voters.size())), computeTargetSize(voters));
+    return selectSize(voters, Math.max(stayingCount, Quorums.computeCopyCount(voters.size())));
   }
 
   /** Q2: adds or removes one holder, if a majority of the result has every closed ledger. */
   private Optional<QueueMembership> resizeEnsemble(int partition) {
-    List<QueueMember> holders = membership.listHolders(partition);
-    int size = selectSize(holders.size(), computeTargetSize(holders));
-    Stream<List<QueueMember>> candidates = Stream.empty();
-    if (holders.size() < size) {
-      candidates = streamLargerEnsembles(holders, size);
-    } else if (holders.size() > size) {
-      candidates = streamSmallerEnsembles(holders, size);
-    } else if (size % 2 == 0) {
-      // A node has failed during the growth. One more holder tolerates one more failure.
-      candidates = streamLargerEnsembles(holders, Math.max(computeHostLimit(size + 1), size / 2));
-    }
+    Stream<List<QueueMember>> candidates =
+        groupPlanner.isInOwnGroup(partition)
+            ? streamResizedEnsembles(membership.listHolders(partition))
+            : groupPlanner.planHolders(partition).stream();
     return candidates
         .filter(next -> hasMajorityClosedLedgers(partition, next, next.size()))
         .findFirst()
         .map(next -> membership.withHolders(partition, next.stream()));
   }
 
+  private Stream<List<QueueMember>> streamResizedEnsembles(List<QueueMember> holders) {
+    int size = selectSize(holders, holders.size());
+    if (holders.size() < size) {
+      return streamLargerEnsembles(holders, size);
+    }
+    if (holders.size() > size) {
+      return streamSmallerEnsembles(holders, size);
+    }
+    // If a node has failed during the growth, one more holder tolerates one more failure.
+    return size % 2 == 0
+        ? streamLargerEnsembles(holders, Math.max(computeHostLimit(holders, size + 1), size / 2))
+        : Stream.empty();
+  }
+
   private Stream<List<QueueMember>> streamLargerEnsembles(
       List<QueueMember> holders, int hostLimit) {
-    return streamTargets()
-        .filter(target -> !holders.contains(target) && countOnHost(holders, target) < hostLimit)
+    return streamTargets(holders)
+        .filter(target -> !holders.contains(target) && target.countOnSameHost(holders) < hostLimit)
         .sorted(compareByLoad(holders))
         .map(target -> Stream.concat(holders.stream(), Stream.of(target)).toList());
   }
@@ -128,7 +155,7 @@ record QueuePlanner(
    * disk, so it goes first.
    */
   private Stream<List<QueueMember>> streamSmallerEnsembles(List<QueueMember> holders, int size) {
-    if (!canSpreadCopies(streamTargets().filter(holders::contains), size)) {
+    if (!canSpreadCopies(streamTargets(holders).filter(holders::contains).toList(), size)) {
       return Stream.empty();
     }
     return holders.stream()
@@ -141,7 +168,7 @@ record QueuePlanner(
   }
 
   private Comparator<QueueMember> compareByLoad(List<QueueMember> holders) {
-    return Comparator.comparingLong((QueueMember member) -> countOnHost(holders, member))
+    return Comparator.comparingLong((QueueMember member) -> member.countOnSameHost(holders))
         .thenComparingInt(membership::countLogs);
   }
 
@@ -162,9 +189,11 @@ record QueuePlanner(
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
     int voterCount = membership.listVoters().size();
-    return unfinished || voterCount % 2 == 0 || voterCount > selectVoterCount()
-        ? membership
-        : membership.markStable();
+    boolean hasSurplus =
+        membership.hasSeveralGroups()
+            ? !groupPlanner.isFinished()
+            : voterCount > selectVoterCount();
+    return unfinished || voterCount % 2 == 0 || hasSurplus ? membership : membership.markStable();
   }
 
   /**
@@ -196,6 +225,9 @@ record QueuePlanner(
     if (!staying.stream().allMatch(this::hasCurrentVoters)) {
       return removeFailedVoter(voters);
     }
+    if (membership.hasSeveralGroups()) {
+      return groupPlanner.changeVoter();
+    }
     int size = selectVoterCount();
     if (voters.size() > size) {
       QueueMember leaving =
@@ -205,23 +237,23 @@ record QueuePlanner(
               .or(
                   () ->
                       voters.reversed().stream()
-                          .max(Comparator.comparingLong(voter -> countOnHost(voters, voter))))
+                          .max(Comparator.comparingLong(voter -> voter.countOnSameHost(voters))))
               .orElseThrow();
       return Optional.of(membership.withMember(leaving.withVoter(false)));
     }
-    int hostLimit = computeHostLimit(size);
+    int hostLimit = computeHostLimit(voters, size);
     // While a growth waits for a node, a vote that is added for a move would count as its next
     // step, and stay.
     boolean exceedsHostLimit =
         size == computeTargetSize(voters)
-            && staying.stream().anyMatch(voter -> countOnHost(staying, voter) > hostLimit);
-    return streamTargets()
+            && staying.stream().anyMatch(voter -> voter.countOnSameHost(staying) > hostLimit);
+    return streamTargets(voters)
         .filter(member -> !member.voter())
         .filter(
             member ->
                 staying.size() < size
-                    || (exceedsHostLimit && countOnHost(staying, member) < hostLimit))
-        .min(Comparator.comparingLong(member -> countOnHost(staying, member)))
+                    || (exceedsHostLimit && member.countOnSameHost(staying) < hostLimit))
+        .min(Comparator.comparingLong(member -> member.countOnSameHost(staying)))
         .map(member -> membership.withMember(member.withVoter(true)));
   }
 
@@ -240,8 +272,8 @@ record QueuePlanner(
   }
 
   /** Returns the most votes, and the most copies of a log, that one host may have. */
-  private int computeHostLimit(int copyCount) {
-    return HostSpread.computeLimit(membership.listStayingHosts(), copyCount);
+  private int computeHostLimit(List<QueueMember> current, int copyCount) {
+    return HostSpread.computeLimit(listGroupHosts(current), copyCount);
   }
 
   private Optional<Relocation> findRelocation() {
@@ -249,6 +281,7 @@ record QueuePlanner(
         membership.members().stream()
             .collect(Collectors.toMap(member -> member, membership::countLogs));
     return streamPartitions()
+        .filter(groupPlanner::isInOwnGroup)
         .flatMap(
             partition ->
                 membership.listHolders(partition).stream()
@@ -270,15 +303,16 @@ record QueuePlanner(
     if (!hasMajorityClosedLedgers(partition, staying, holders.size())) {
       return Stream.empty();
     }
-    int hostLimit = computeHostLimit(holders.size());
-    boolean required = source.isDraining() || countOnHost(staying, source) >= hostLimit;
+    int hostLimit = computeHostLimit(holders, holders.size());
+    boolean required = source.isDraining() || source.countOnSameHost(staying) >= hostLimit;
     // While a log waits to shrink, hostLimit may permit a majority that its target size avoids.
     int targetLimit =
-        Quorums.needsMajorityOnOneHost(membership.listStayingHosts(), computeTargetSize(holders))
+        Quorums.needsMajorityOnOneHost(listGroupHosts(holders), computeTargetSize(holders))
             ? hostLimit
             : Math.min(hostLimit, holders.size() / 2);
-    return streamTargets()
-        .filter(target -> !holders.contains(target) && countOnHost(staying, target) < targetLimit)
+    return streamTargets(holders)
+        .filter(
+            target -> !holders.contains(target) && target.countOnSameHost(staying) < targetLimit)
         .map(
             target ->
                 new Relocation(
@@ -322,18 +356,17 @@ record QueuePlanner(
     return status != null && status.ready();
   }
 
-  private Stream<QueueMember> streamTargets() {
-    return membership.members().stream()
-        .filter(member -> member.state() == QueueMember.State.ACTIVE && isReady(member));
+  /** Returns the ready, active members of the group to which all of {@code nodes} belong. */
+  private Stream<QueueMember> streamTargets(List<QueueMember> nodes) {
+    return groupPlanner.streamTargets(nodes.getFirst().group());
+  }
+
+  /** Returns the host of each member of the group of {@code nodes} that is not draining. */
+  private List<String> listGroupHosts(List<QueueMember> nodes) {
+    return groups.listHosts(nodes.getFirst().group());
   }
 
   private Stream<Integer> streamPartitions() {
     return IntStream.range(0, membership.ensembles().size()).boxed();
-  }
-
-  private static long countOnHost(List<QueueMember> members, QueueMember reference) {
-    return members.stream()
-        .filter(member -> member.address().host().equals(reference.address().host()))
-        .count();
   }
 }

@@ -8,7 +8,7 @@ final class Quorums {
   static final int MIN_COPY_COUNT = 3;
 
   /** The votes of an ensemble are the bits of an int. */
-  private static final int MAX_COPY_COUNT = 31;
+  static final int MAX_COPY_COUNT = 31;
 
   private Quorums() {}
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -13,19 +14,32 @@ import java.util.function.UnaryOperator;
 public final class SharedValue<T> {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** The versioned stored form of a value, and the decoders of earlier versions that are read. */
+  /**
+   * The versioned stored form of a value, and the decoders of earlier versions that are read.
+   *
+   * @param writtenVersion returns the version in which {@code encoder} writes a value
+   */
   public record Format<T>(
       int version,
       MetadataEncoding.Encoder<T> encoder,
       MetadataEncoding.Decoder<T> decoder,
-      Map<Integer, MetadataEncoding.Decoder<T>> earlierDecoders) {
+      Map<Integer, MetadataEncoding.Decoder<T>> earlierDecoders,
+      ToIntFunction<T> writtenVersion) {
+    public Format(
+        int version,
+        MetadataEncoding.Encoder<T> encoder,
+        MetadataEncoding.Decoder<T> decoder,
+        Map<Integer, MetadataEncoding.Decoder<T>> earlierDecoders) {
+      this(version, encoder, decoder, earlierDecoders, _ -> version);
+    }
+
     public Format(
         int version, MetadataEncoding.Encoder<T> encoder, MetadataEncoding.Decoder<T> decoder) {
       this(version, encoder, decoder, Map.of());
     }
 
     public byte[] encode(T value) throws IOException {
-      return MetadataEncoding.encode(version, value, encoder);
+      return MetadataEncoding.encode(writtenVersion.applyAsInt(value), value, encoder);
     }
 
     public T decode(byte[] bytes) throws IOException {

@@ -36,8 +36,8 @@ record SiteRecord(ClusterIdentity identity, UUID queueId) {
     return new Hello(identity.clusterName(), identity.localSiteName(), queueId, bookieId);
   }
 
-  byte[] encode() throws IOException {
-    return MetadataEncoding.encode(getVersion(FormatLevel.PREVIOUS), this, SiteRecord::write);
+  byte[] encode(FormatLevel level) throws IOException {
+    return MetadataEncoding.encode(getVersion(level), this, SiteRecord::write);
   }
 
   static SiteRecord decode(byte[] bytes) throws IOException {

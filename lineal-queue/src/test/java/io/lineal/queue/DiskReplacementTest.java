@@ -212,7 +212,7 @@ final class DiskReplacementTest {
     return QueueNode.start(
         new QueueNodeSettings(
             TestSite.SITE,
-            site.getAddresses(),
+            site.getConfiguredNodes(),
             0,
             "127.0.0.2",
             dataDirectory,

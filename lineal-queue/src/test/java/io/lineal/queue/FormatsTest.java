@@ -9,6 +9,7 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.queue.journal.EntryAddress;
@@ -96,7 +97,7 @@ final class FormatsTest {
       throws IOException {
     SiteRecord record =
         new SiteRecord(new ClusterIdentity(name, sites, "a", 4), new UUID(number, ~number));
-    byte[] stored = record.encode();
+    byte[] stored = record.encode(FormatLevel.PREVIOUS);
 
     assertThat(SiteRecord.decode(stored)).isEqualTo(record);
     assertThat(SiteRecord.isMarked(stored)).isFalse();

@@ -126,7 +126,7 @@ class IdentityTest {
         () -> identity,
         Map.of(),
         new ZooKeeperFiles(site.getDirectory(index)),
-        QueueMembership.createUnstored(site.getAddresses()),
+        QueueMembership.createUnstored(site.getConfiguredNodes()),
         Throwable::printStackTrace);
   }
 

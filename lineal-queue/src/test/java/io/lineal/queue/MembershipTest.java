@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +55,7 @@ final class MembershipTest {
       }
 
       // Q1: this client still has the first ensemble, of which one node is left.
-      assertThat(openLog(site, staleClient, 0).readTexts()).isEqualTo(committed);
+      assertThat(site.openWithRetry(staleClient, 0).readTexts()).isEqualTo(committed);
       site.stopNode(2);
       site.awaitReady(3, 4);
       assertLogsAreComplete(site, client);
@@ -68,7 +67,7 @@ final class MembershipTest {
           .atMost(TaskQueue.TIMEOUT)
           .ignoreException(IOException.class)
           .until(() -> pausedClient.refreshMembership().version() >= current.version());
-      assertThat(openLog(site, pausedClient, 0).readTexts()).isEqualTo(committed);
+      assertThat(site.openWithRetry(pausedClient, 0).readTexts()).isEqualTo(committed);
     }
   }
 
@@ -180,7 +179,7 @@ final class MembershipTest {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       BlockingWriter writer = writers.get(partition);
       if (writer == null || writer.getWriter().needsNewEpoch()) {
-        writer = openLog(site, client, partition);
+        writer = site.openWithRetry(client, partition);
         writers.put(partition, writer);
       }
       writer.commit(committed.getLast());
@@ -189,18 +188,8 @@ final class MembershipTest {
 
   private void assertLogsAreComplete(TestSite site, QueueClient client) {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      assertThat(openLog(site, client, partition).readTexts()).isEqualTo(committed);
+      assertThat(site.openWithRetry(client, partition).readTexts()).isEqualTo(committed);
     }
-  }
-
-  /** Repeats an attempt that met a ZooKeeper election, as a standby does. */
-  private static BlockingWriter openLog(TestSite site, QueueClient client, int partition) {
-    return await()
-        .pollInSameThread()
-        .pollDelay(Duration.ZERO)
-        .atMost(TIMEOUT)
-        .ignoreException(CompletionException.class)
-        .until(() -> site.open(client, partition), _ -> true);
   }
 
   private static String getBookieId(TestSite site, int index) {

@@ -16,13 +16,16 @@ final class QueueLayoutTest {
   @ParameterizedTest
   @ValueSource(strings = {"0", "000", "0012", "00000", "00001", "01201", "000112", "0001112"})
   void acceptsANewSite(String layout) {
-    assertThatCode(() -> QueueLayout.checkNewSite(parseLayout(layout))).doesNotThrowAnyException();
+    assertThatCode(
+            () -> QueueLayout.checkNewSite(ConfiguredNodes.createSingleGroup(parseLayout(layout))))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"00012", "000012", "0000112", "0000123"})
   void refusesANewSite(String layout) {
-    assertThatThrownBy(() -> QueueLayout.checkNewSite(parseLayout(layout)))
+    assertThatThrownBy(
+            () -> QueueLayout.checkNewSite(ConfiguredNodes.createSingleGroup(parseLayout(layout))))
         .isInstanceOf(QueueMismatchException.class)
         .hasMessageContaining("host host-0 would have");
   }

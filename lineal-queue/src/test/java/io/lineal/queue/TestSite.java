@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.net.HostResolver;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ class TestSite implements AutoCloseable {
 
   private final Path directory;
   private final List<QueueNodeAddress> addresses = new ArrayList<>();
+  private final List<Integer> groups = new ArrayList<>();
   private final Map<Integer, QueueNode> nodes = new HashMap<>();
   private final List<QueueClient> clients = new ArrayList<>();
   private final TaskQueue owner = new TaskQueue();
@@ -49,6 +52,11 @@ class TestSite implements AutoCloseable {
 
   /** Lists one more node for those that start from now on. */
   final QueueNodeAddress addAddress() {
+    return addAddress(QueueNodeConfig.DEFAULT_GROUP);
+  }
+
+  final QueueNodeAddress addAddress(int group) {
+    groups.add(group);
     addresses.add(
         new QueueNodeAddress(HOST, findPort(), findPort(), findPort(), findPort(), findPort()));
     return addresses.getLast();
@@ -71,6 +79,10 @@ class TestSite implements AutoCloseable {
     return addresses;
   }
 
+  ConfiguredNodes getConfiguredNodes() {
+    return new ConfiguredNodes(addresses, groups);
+  }
+
   Path getDirectory(int index) {
     return directory.resolve("node-" + index);
   }
@@ -85,7 +97,9 @@ class TestSite implements AutoCloseable {
 
   void startNode(int index) throws IOException {
     nodes.put(
-        index, QueueNode.start(new QueueNodeSettings(SITE, addresses, index, getDirectory(index))));
+        index,
+        QueueNode.start(
+            new QueueNodeSettings(SITE, getConfiguredNodes(), index, getDirectory(index))));
   }
 
   void stopNode(int index) {
@@ -173,7 +187,7 @@ class TestSite implements AutoCloseable {
   }
 
   private QueueClient createClient(HostResolver resolver) throws IOException {
-    clients.add(new QueueClient(SITE, addresses, null, resolver));
+    clients.add(new QueueClient(SITE, getConfiguredNodes(), null, resolver));
     return clients.getLast();
   }
 
@@ -193,6 +207,16 @@ class TestSite implements AutoCloseable {
 
   BlockingWriter open(QueueClient client, int partition) {
     return BlockingWriter.open(owner, client.getLog(partition, owner), Long.MAX_VALUE);
+  }
+
+  /** Repeats an attempt that met a ZooKeeper election, as a standby does. */
+  BlockingWriter openWithRetry(QueueClient client, int partition) {
+    return await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(3))
+        .ignoreException(CompletionException.class)
+        .until(() -> open(client, partition), _ -> true);
   }
 
   @Override

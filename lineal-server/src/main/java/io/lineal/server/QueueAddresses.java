@@ -3,16 +3,18 @@ package io.lineal.server;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.queue.ConfiguredNodes;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.SiteIdentity;
-import java.util.List;
 
 /** Translates the configuration for the queue module. */
 public final class QueueAddresses {
   private QueueAddresses() {}
 
-  public static List<QueueNodeAddress> listForSite(SiteConfig site) {
-    return site.queueNodes().stream().map(QueueAddresses::convertNode).toList();
+  public static ConfiguredNodes listForSite(SiteConfig site) {
+    return new ConfiguredNodes(
+        site.queueNodes().stream().map(QueueAddresses::convertNode).toList(),
+        site.queueNodes().stream().map(QueueNodeConfig::group).toList());
   }
 
   public static QueueNodeAddress convertNode(QueueNodeConfig node) {

@@ -26,9 +26,13 @@ public record MembershipReport(
       int replicaCount,
       int leaderCount) {}
 
-  /** {@code address} is that of the bookie. */
+  /** {@code address} is that of the bookie. The previous release reports no {@code group}. */
   public record QueueMember(
-      String address, boolean draining, boolean ready, boolean voter, int logCount) {}
+      String address, int group, boolean draining, boolean ready, boolean voter, int logCount) {
+    public QueueMember {
+      group = Math.max(group, 1);
+    }
+  }
 
   /** {@code name} is a storage node's name or a queue node's address. */
   public boolean isMember(String name) {

@@ -213,7 +213,7 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
     return new ClusterOptions(
-        null, true, siteCount, null, null, null, basePort, allSettings, secure);
+        null, true, siteCount, null, null, null, null, basePort, allSettings, secure);
   }
 
   private void checkRange(String option, int value, int max) {

@@ -32,8 +32,14 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--queue-nodes",
       paramLabel = "N",
-      description = "Per site: 1, 3, 4 or 5. Default: 3.")
+      description = "Per queue group: 1, 3, 4 or 5. Default: 3.")
   private @Nullable Integer queueNodeCount;
+
+  @Option(
+      names = "--queue-groups",
+      paramLabel = "N",
+      description = "Per site, with at most 15 queue nodes in all. Default: 1.")
+  private @Nullable Integer queueGroupCount;
 
   @Option(
       names = "--partitions",
@@ -67,6 +73,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             siteCount,
             storageNodeCount,
             queueNodeCount,
+            queueGroupCount,
             partitionCount,
             basePort,
             settings,

@@ -29,13 +29,14 @@ public final class Tools implements ToolProvider {
     }
 
     @Override
-    public NodeConfig addQueueNode(NodeAdmin admin) throws IOException {
-      return cluster.addNode(admin, ProcessRole.QUEUE);
+    public List<NodeConfig> addQueueNodes(NodeAdmin admin, int count, int group)
+        throws IOException {
+      return cluster.addNodes(admin, ProcessRole.QUEUE, count, group);
     }
 
     @Override
-    public void deleteNode(NodeConfig node) throws IOException {
-      cluster.deleteNode(node);
+    public void deleteNodes(List<NodeConfig> nodes) throws IOException {
+      cluster.deleteNodes(nodes);
     }
 
     @Override

@@ -92,6 +92,7 @@ class UpgradeTest {
                 null,
                 null,
                 null,
+                null,
                 settings,
                 /* secure= */ false));
     clients = cluster.getConfig().sites().stream().map(SiteClients::connectClient).toList();

@@ -48,7 +48,7 @@ public record MembershipFaults(
         () -> {
           log.printProgress("Removed: " + admin.removeNodes(nodes, timeout).formatSummary());
           for (NodeConfig node : nodes) {
-            cluster.deleteNode(node);
+            cluster.deleteNodes(List.of(node));
           }
         });
   }

@@ -3,6 +3,7 @@ package io.lineal.protocol.admin;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainQueueGroup;
 import io.lineal.protocol.admin.MembershipCommand.DrainQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.DrainStorageNode;
 import io.lineal.protocol.admin.MembershipCommand.ListNodes;
@@ -70,7 +71,9 @@ final class CommandWords {
                   readInteger(),
                   readInteger(),
                   readInteger(),
-                  readInteger());
+                  readInteger(),
+                  index < words.size() ? readInteger() : AddQueueNode.DEFAULT_GROUP);
+          case DrainQueueGroup.NAME -> new DrainQueueGroup(readInteger());
           case DrainQueueNode.NAME -> new DrainQueueNode(readWord());
           case RemoveQueueNode.NAME -> new RemoveQueueNode(readWord());
           case RegisterSite.NAME -> new RegisterSite(readSiteId(), readWord());

@@ -50,20 +50,25 @@ public sealed interface MembershipCommand extends AdminCommand {
     }
   }
 
+  /** The words omit {@code group} at its default, because the previous release has no groups. */
   record AddQueueNode(
       String host,
       int bookiePort,
       int zookeeperPort,
       int quorumPort,
       int electionPort,
-      int repairPort)
+      int repairPort,
+      int group)
       implements MembershipCommand {
     static final String NAME = "add-queue-node";
+    static final int DEFAULT_GROUP = 1;
 
     @Override
     public List<String> toWords() {
-      return CommandWords.format(
-          NAME, host, bookiePort, zookeeperPort, quorumPort, electionPort, repairPort);
+      List<String> words =
+          CommandWords.format(
+              NAME, host, bookiePort, zookeeperPort, quorumPort, electionPort, repairPort, group);
+      return group == DEFAULT_GROUP ? words.subList(0, words.size() - 1) : words;
     }
   }
 
@@ -73,6 +78,15 @@ public sealed interface MembershipCommand extends AdminCommand {
     @Override
     public List<String> toWords() {
       return CommandWords.format(NAME, bookieAddress);
+    }
+  }
+
+  record DrainQueueGroup(int group) implements MembershipCommand {
+    static final String NAME = "drain-queue-group";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, group);
     }
   }
 

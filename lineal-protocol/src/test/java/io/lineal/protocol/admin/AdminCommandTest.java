@@ -18,6 +18,8 @@ class AdminCommandTest {
           "drain-storage-node eu-7",
           "remove-storage-node eu-7",
           "add-queue-node host 1 2 3 4 5",
+          "add-queue-node host 1 2 3 4 5 2",
+          "drain-queue-group 2",
           "drain-queue-node host:1",
           "remove-queue-node host:1",
           "register-site 3 eu",
@@ -52,7 +54,10 @@ class AdminCommandTest {
             .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
             .toList();
 
-    assertThat(DOCUMENTED_COMMANDS.stream().<Class<?>>map(line -> parseLine(line).getClass()))
+    assertThat(
+            DOCUMENTED_COMMANDS.stream()
+                .<Class<?>>map(line -> parseLine(line).getClass())
+                .distinct())
         .containsExactlyInAnyOrderElementsOf(types);
   }
 
@@ -63,7 +68,7 @@ class AdminCommandTest {
             "AddStorageNode[id=7, name=eu-7, host=host, nativePort=1, httpPort=2, respPort=3, respPortCount=4, dataDirectory=/data]");
     assertThat(parseLine("add-queue-node host 1 2 3 4 5"))
         .hasToString(
-            "AddQueueNode[host=host, bookiePort=1, zookeeperPort=2, quorumPort=3, electionPort=4, repairPort=5]");
+            "AddQueueNode[host=host, bookiePort=1, zookeeperPort=2, quorumPort=3, electionPort=4, repairPort=5, group=1]");
   }
 
   @ParameterizedTest

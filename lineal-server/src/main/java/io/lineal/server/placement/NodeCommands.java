@@ -5,6 +5,7 @@ import io.lineal.config.Assignment;
 import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
@@ -12,6 +13,7 @@ import io.lineal.core.SiteCondition;
 import io.lineal.protocol.admin.MembershipCommand;
 import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainQueueGroup;
 import io.lineal.protocol.admin.MembershipCommand.DrainQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.DrainStorageNode;
 import io.lineal.protocol.admin.MembershipCommand.ListNodes;
@@ -83,6 +85,8 @@ public final class NodeCommands {
       case AddQueueNode node -> addQueueNode(node);
       case DrainQueueNode(String address) ->
           queue.updateMembership(current -> current.drainNode(address));
+      case DrainQueueGroup(int group) ->
+          queue.updateMembership(current -> current.drainGroup(group));
       case RemoveQueueNode(String address) ->
           queue.updateMembership(current -> current.removeNode(address));
       case RegisterSite(int id, String name) ->
@@ -154,7 +158,8 @@ public final class NodeCommands {
             command.quorumPort(),
             command.electionPort(),
             command.repairPort());
-    queue.updateMembership(current -> current.addNode(node));
+    Checks.checkRange("the group", command.group(), 1, QueueNodeConfig.MAX_GROUP);
+    queue.addNode(node, command.group());
   }
 
   private void checkAddresses(String host, int... ports) {
@@ -199,6 +204,7 @@ public final class NodeCommands {
   private MembershipReport.QueueMember describeQueueNode(QueueMember member, QueueMembership logs) {
     return new MembershipReport.QueueMember(
         member.address().getBookieId(),
+        member.group(),
         member.isDraining(),
         QueueNode.isReady(member.address(), queue.getSiteIdentity(), tls),
         member.voter(),

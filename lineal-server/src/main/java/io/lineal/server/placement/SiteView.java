@@ -12,6 +12,7 @@ import io.lineal.server.peer.PeerIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -128,7 +129,19 @@ public record SiteView(
   private boolean hasHealthyLeader(int node) {
     List<ReplicaState> states = listRequiredStates(node);
     return states.stream().anyMatch(state -> state.leader() && state.healthy())
-        && states.stream().allMatch(state -> state.readable() && hasLeader(state));
+        && states.stream()
+            .allMatch(
+                state ->
+                    (state.readable() && hasLeader(state))
+                        || isImpairedOnAllNodes(state.partition()));
+  }
+
+  /** Q7: if the partition's queue group is down, no other node would serve its keys either. */
+  private boolean isImpairedOnAllNodes(int partition) {
+    Map<Integer, ReplicaState> states = health.getStates(partition);
+    return getLocalPlacement().partitions().get(partition).listNodes().stream()
+        .map(states::get)
+        .allMatch(state -> state != null && !state.healthy());
   }
 
   private boolean hasLeader(ReplicaState state) {

@@ -76,6 +76,17 @@ class SiteViewTest {
     assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(0, 1);
   }
 
+  /** The queue group of partition 1 is down, so both of its replicas are impaired standbys. */
+  @Test
+  void nodeWithAHealthyLeaderStaysReadyIfAPartitionIsImpairedOnAllNodes() {
+    config = TestConfigs.create(Path.of("unused"), 1, 2, 2);
+    ReplicaState impaired = new ReplicaState(1, false, 1, true, true, true).markUnhealthy();
+    announceStates(0, new ReplicaState(0, true, 1, true, true, true), impaired);
+    announceStates(1, new ReplicaState(0, false, 1, true, true, true), impaired);
+
+    assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(0);
+  }
+
   /** Node 0 leads one of two partitions, and hears nothing from the leader of the other. */
   @Test
   void readyNodeKnowsTheLeaderOfEveryPartition() {
