@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,8 +25,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -36,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class PowerLossTest {
   private static final int KEY_COUNT = 150;
   private static final int OPERATION_COUNT = 4000;
+  private static final int SITE_COUNT = 5;
   private static final long REMOVED = 0;
 
   private final PagePool pool = new PagePool();
@@ -54,11 +58,46 @@ final class PowerLossTest {
   private int checkpointCount;
   private int imageCount;
   private int deltaCount;
+  private Shape shape = Shape.NARROW;
+  private boolean hasReadErrors;
+  private int placeholderCount;
+
+  /** The kinds of records. Each reaches other paths of an update and of its write-back. */
+  enum Shape {
+    /** Up to 8 fields, whose lengths change with each write. */
+    NARROW(8, 1200),
+
+    /** A field keeps its length, so an update overwrites the cached value in place. */
+    FIXED_LENGTHS(16, 300),
+
+    /** More fields than {@link ChangedFields} has bits, and than the index has names. */
+    WIDE(200, 60),
+
+    /** A third of the records have an expiry time, and a tenth are tombstones. */
+    EXPIRING(8, 1200);
+
+    private final int nameCount;
+    private final int maxValueLength;
+
+    Shape(int nameCount, int maxValueLength) {
+      this.nameCount = nameCount;
+      this.maxValueLength = maxValueLength;
+    }
+  }
 
   private record Change(long position, long version) {}
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("powerLoss.seedCount", 20));
+  }
+
+  /** Three consecutive seeds have the three cache sizes. */
+  static Stream<Arguments> listShapesAndSeeds() {
+    return Stream.of(Shape.FIXED_LENGTHS, Shape.WIDE, Shape.EXPIRING)
+        .flatMap(
+            shape ->
+                LongStream.range(0, Long.getLong("powerLoss.seedCount", 3))
+                    .mapToObj(seed -> Arguments.of(shape, seed)));
   }
 
   @AfterEach
@@ -79,6 +118,25 @@ final class PowerLossTest {
     runOperations(seed);
   }
 
+  @ParameterizedTest
+  @MethodSource("listShapesAndSeeds")
+  void everyShapeOfRecordSurvivesEveryCrash(Shape recordShape, long seed) throws IOException {
+    shape = recordShape;
+    maxCheckpointCount = 3;
+    runOperations(seed);
+  }
+
+  /** A crash image is readable, so it shows a record that a placeholder has overwritten. */
+  @ParameterizedTest
+  @MethodSource("listShapesAndSeeds")
+  void transientReadErrorsLoseNoRecord(Shape recordShape, long seed) throws IOException {
+    shape = recordShape;
+    hasReadErrors = true;
+    runOperations(seed);
+
+    assertThat(placeholderCount).isPositive();
+  }
+
   private void runOperations(long seed) throws IOException {
     random.setSeed(seed);
     keys.forEach(key -> changes.put(key, new ArrayList<>(List.of(new Change(0, REMOVED)))));
@@ -86,6 +144,9 @@ final class PowerLossTest {
     long cacheBytes = List.of(160 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
     SimulatedMachine machine = new SimulatedMachine(directory, pool, cacheBytes, random);
     for (int operation = 0; operation < OPERATION_COUNT; operation++) {
+      if (hasReadErrors && operation % 50 == 0) {
+        moveUnreadableSectors();
+      }
       runOperation(machine);
       if (random.nextInt(500) == 0) {
         machine = restartProcess(machine, cacheBytes);
@@ -96,6 +157,17 @@ final class PowerLossTest {
     assertThat(durablePosition).isPositive();
     assertThat(imageCount).isGreaterThan(100);
     assertThat(deltaCount).isGreaterThanOrEqualTo(cacheBytes < 1 << 20 ? 20 : 0);
+  }
+
+  /** Spares most summaries, because a store stops if one fails together with a record. */
+  private void moveUnreadableSectors() {
+    directory.clearUnreadableSectors();
+    for (String name : directory.listFiles()) {
+      int length = directory.getBytes(name).length;
+      if (name.endsWith(".segment") && length > 16 << 10) {
+        directory.setUnreadableSector(name, random.nextInt(length / 2));
+      }
+    }
   }
 
   private void runOperation(SimulatedMachine machine) {
@@ -126,7 +198,14 @@ final class PowerLossTest {
 
   private void putRecord(SimulatedMachine machine, Key key) {
     machine.runUntil(() -> !machine.store.isFull());
-    byte[] record = createRecord(random.nextInt(1, 9), /* removalPercent= */ 0);
+    byte[] record = createRecord(random.nextInt(1, shape.nameCount + 1), /* removalPercent= */ 0);
+    int choice = shape == Shape.EXPIRING ? random.nextInt(30) : Integer.MAX_VALUE;
+    if (choice < 10) {
+      record = RecordFormat.withExpiry(record, changeCount);
+    } else if (choice < 13) {
+      record = RecordFormat.withOnlyFields(record, Bytes.EMPTY);
+      RecordFormat.setState(record, changeCount, RecordFormat.getMasterSite(record, 0), false);
+    }
     machine.store.put(key, record, 0, record.length);
     addVersion(key, record);
   }
@@ -135,6 +214,7 @@ final class PowerLossTest {
     byte[] delta = createRecord(random.nextInt(1, 3), /* removalPercent= */ 20);
     byte[] header = new byte[RecordFormat.HEADER_BYTES];
     if (machine.store.find(key) == RecordStore.NOT_CACHED
+        && acceptsDeltaWithoutLoad(getRecord(getChanges(key).getLast().version()))
         && machine.store.peekUncached(key, delta.length, header)) {
       long version = getChanges(key).getLast().version();
       assertThat(RecordFormat.getVersion(header, 0)).isEqualTo(version);
@@ -148,14 +228,32 @@ final class PowerLossTest {
     }
   }
 
+  private static boolean acceptsDeltaWithoutLoad(byte[] record) {
+    return RecordFormat.isPresent(record, 0) && !RecordFormat.hasExpiry(record, 0);
+  }
+
   private void updateCached(SimulatedMachine machine, Key key) {
     long handle = machine.store.find(key);
-    if (handle >= 0) {
-      byte[] previous = getRecord(getChanges(key).getLast().version());
-      byte[] delta = createRecord(random.nextInt(3), /* removalPercent= */ 5);
-      machine.store.applyDelta(key, handle, delta, 0, delta.length);
-      addVersion(key, FieldMerger.applyDelta(previous, delta, 0));
+    if (handle < 0) {
+      return;
     }
+    byte[] previous = getRecord(getChanges(key).getLast().version());
+    if (!RecordFormat.isPresent(previous, 0)) {
+      return;
+    }
+    byte[] delta =
+        RecordFormat.withExpiry(
+            createRecord(random.nextInt(3), /* removalPercent= */ 5),
+            RecordFormat.getExpiryMillis(previous, 0));
+    if (!machine.store.isUnreadable(key)) {
+      machine.store.applyDelta(key, handle, delta, 0, delta.length);
+    } else if (acceptsDeltaWithoutLoad(previous)
+        && machine.store.hasDeltaCapacity(key, delta.length)) {
+      machine.store.putDelta(key, delta, 0, delta.length);
+    } else {
+      return;
+    }
+    addVersion(key, FieldMerger.applyDelta(previous, delta, 0));
   }
 
   private void verifyOutline(SimulatedMachine machine, Key key) {
@@ -166,7 +264,11 @@ final class PowerLossTest {
     }
     ByteSink expected =
         new ByteSink(0).put(record, 0, RecordFormat.HEADER_BYTES).put(names.build());
-    assertThat(machine.store.findOutline(key, 0)).isEqualTo(expected.finish());
+    byte[] outline = machine.store.findOutline(key, 0);
+    // The index numbers only the first 62 names, and a summary that was rebuilt has none.
+    if (outline != null || (shape != Shape.WIDE && !hasReadErrors)) {
+      assertThat(outline).isEqualTo(expected.finish());
+    }
   }
 
   private void addVersion(Key key, byte[] record) {
@@ -176,9 +278,26 @@ final class PowerLossTest {
 
   private void verifyCached(SimulatedMachine machine, Key key) {
     long version = getChanges(key).getLast().version();
+    if (hasReadErrors && machine.store.find(key) == RecordStore.NOT_CACHED) {
+      // The delta of an earlier waiter has removed the placeholder from the cache.
+      machine.store.load(key, () -> verifyCached(machine, key));
+      return;
+    }
     assertThat(machine.store.find(key)).isNotEqualTo(RecordStore.NOT_CACHED);
-    assertThat(machine.blocking.getCached(key))
-        .isEqualTo(version == REMOVED ? null : getRecord(version));
+    byte[] record = machine.blocking.getCached(key);
+    if (version == REMOVED) {
+      assertThat(record).isNull();
+    } else {
+      verifyRecord(requireNonNull(record), version, hasReadErrors);
+    }
+  }
+
+  private void verifyRecord(byte[] record, long version, boolean allowsPlaceholder) {
+    boolean isPlaceholder = allowsPlaceholder && RecordFormat.isDamaged(record, 0);
+    placeholderCount += isPlaceholder ? 1 : 0;
+    assertThat(record)
+        .isEqualTo(
+            isPlaceholder ? RecordFormat.createDamaged(version, 1, version) : getRecord(version));
   }
 
   private void startCheckpoint(SimulatedMachine machine) {
@@ -218,7 +337,7 @@ final class PowerLossTest {
     checkpointCount = 0;
     directory.setFull(false);
     SimulatedMachine restarted = new SimulatedMachine(directory, pool, cacheBytes, random);
-    Map<Key, Long> versions = verifyContents(restarted);
+    Map<Key, Long> versions = verifyContents(restarted, hasReadErrors);
     changeCount++;
     changes.forEach(
         (key, history) ->
@@ -230,20 +349,20 @@ final class PowerLossTest {
     imageCount++;
     try (SimulatedMachine machine =
         new SimulatedMachine(directory.createCrashImage(random), pool, 0, random)) {
-      verifyContents(machine);
+      verifyContents(machine, /* allowsPlaceholders= */ false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Map<Key, Long> verifyContents(SimulatedMachine machine) {
+  private Map<Key, Long> verifyContents(SimulatedMachine machine, boolean allowsPlaceholders) {
     byte[] metadata = machine.store.getInitialMetadata();
     assertThat(metadata == null ? 0 : Bytes.getLong(metadata, 0))
         .isGreaterThanOrEqualTo(durablePosition);
     Map<Key, Long> versions = new HashMap<>();
     for (ScanPage.Entry entry : machine.blocking.scanAll(1 << 20, (_, _) -> true)) {
       long version = RecordFormat.getVersion(entry.record(), 0);
-      assertThat(entry.record()).isEqualTo(getRecord(version));
+      verifyRecord(entry.record(), version, allowsPlaceholders);
       versions.put(entry.key(), version);
     }
     changes.forEach(
@@ -251,7 +370,28 @@ final class PowerLossTest {
             assertThat(history.stream().map(Change::version))
                 .as("%s", key)
                 .contains(versions.getOrDefault(key, REMOVED)));
+    if (shape == Shape.EXPIRING) {
+      verifyExpiredKeys(machine, versions);
+    }
     return versions;
+  }
+
+  /** An update can move a record to another master, which must then find its expiry time. */
+  private void verifyExpiredKeys(SimulatedMachine machine, Map<Key, Long> versions) {
+    int site = random.nextInt(SITE_COUNT);
+    long nowMillis = changeCount - random.nextInt(100);
+    List<Key> expected = new ArrayList<>();
+    versions.forEach(
+        (key, version) -> {
+          byte[] record = getRecord(version);
+          if (RecordFormat.hasExpiry(record, 0)
+              && RecordFormat.getExpiryMillis(record, 0) <= nowMillis
+              && RecordFormat.getMasterSite(record, 0) == site) {
+            expected.add(key);
+          }
+        });
+    assertThat(machine.store.findExpiredKeys(nowMillis, master -> master == site, KEY_COUNT))
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   private List<Change> getChanges(Key key) {
@@ -262,13 +402,13 @@ final class PowerLossTest {
     return requireNonNull(records.get(version));
   }
 
-  /** Returns the next version of a record or delta, with up to {@code fieldCount} of 8 fields. */
+  /** Returns the next version of a record or delta, with up to {@code fieldCount} fields. */
   private byte[] createRecord(int fieldCount, int removalPercent) {
     FieldsBuilder builder = new FieldsBuilder();
     for (int count = 0; count < fieldCount; count++) {
-      byte[] name = {(byte) ('a' + random.nextInt(8))};
-      int maxLength = removalPercent == 0 ? 1200 : 200;
-      byte[] value = new byte[random.nextInt(random.nextInt(3000) == 0 ? 400_000 : maxLength)];
+      int nameIndex = random.nextInt(shape.nameCount);
+      byte[] name = Integer.toString(10 + nameIndex, Character.MAX_RADIX).getBytes(US_ASCII);
+      byte[] value = new byte[drawValueLength(nameIndex, /* isDelta= */ removalPercent > 0)];
       random.nextBytes(value);
       Arrays.fill(value, 0, value.length / 2, (byte) 0);
       if (random.nextInt(100) < removalPercent) {
@@ -280,9 +420,17 @@ final class PowerLossTest {
     byte[] fields = builder.build();
     byte[] record = new byte[RecordFormat.HEADER_BYTES + fields.length];
     System.arraycopy(fields, 0, record, RecordFormat.HEADER_BYTES, fields.length);
-    RecordFormat.setState(record, ++changeCount, random.nextInt(5), true);
-    RecordFormat.setWriter(record, random.nextInt(5), random.nextInt(128));
+    RecordFormat.setState(record, ++changeCount, random.nextInt(SITE_COUNT), true);
+    RecordFormat.setWriter(record, random.nextInt(SITE_COUNT), random.nextInt(128));
     RecordFormat.setLastMutation(record, 1, changeCount);
     return record;
+  }
+
+  private int drawValueLength(int nameIndex, boolean isDelta) {
+    if (shape == Shape.FIXED_LENGTHS || (shape == Shape.WIDE && random.nextInt(10) > 0)) {
+      return shape.maxValueLength / (1 + nameIndex % 3);
+    }
+    int maxLength = Math.min(shape.maxValueLength, isDelta ? 200 : Integer.MAX_VALUE);
+    return random.nextInt(random.nextInt(3000) == 0 ? 400_000 : maxLength);
   }
 }
