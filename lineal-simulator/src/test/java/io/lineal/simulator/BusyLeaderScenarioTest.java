@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.protocol.Key;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +29,17 @@ class BusyLeaderScenarioTest extends ScriptedScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 20, 30, 40})
   void preferredNodeLeadsAgainAfterItsRestart(int delayMillis) {
+    assertPreferredNodeLeadsAgain(delayMillis);
+  }
+
+  /** The leader appends over a dozen entries while a push and a status travel. */
+  @Test
+  void preferredNodeLeadsAgainOverASlowLocalNetwork() {
+    cluster.network.addLatency(0, 0, 6 * EventLoop.MILLISECOND);
+    assertPreferredNodeLeadsAgain(0);
+  }
+
+  private void assertPreferredNodeLeadsAgain(int delayMillis) {
     liveness.checkConvergence();
     Node preferred = cluster.getNodes(0).getFirst();
     Node substitute = cluster.getNodes(0).getLast();

@@ -50,6 +50,7 @@ final class SimulatedLog {
   private @Nullable List<Runnable> heldFenceReplies;
   private boolean disksStalled;
   private long fenceCheckCount;
+  private long minReadLatencyNanos;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
@@ -150,6 +151,10 @@ final class SimulatedLog {
 
   void setMaxLatency(long nanos) {
     maxLatencyNanos = nanos;
+  }
+
+  void setMinReadLatency(long nanos) {
+    minReadLatencyNanos = nanos;
   }
 
   /** Answers fence checks, but delays the replies until the returned action runs. */
@@ -492,7 +497,7 @@ final class SimulatedLog {
           toPosition,
           reportedPosition);
       process.deliver(
-          drawLatency(),
+          minReadLatencyNanos + drawLatency(),
           () -> {
             if (closed) {
               return;

@@ -12,12 +12,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Site 4 is cut off for 60 s, and its links heal at different times. What it lacks is in the logs
- * of the origins, but exceeds the history of a relay.
+ * Site 4 is cut off, and its links heal at different times. What it lacks is in the logs of the
+ * origins, but exceeds the history of a relay.
  */
 class StaggeredHealScenarioTest extends ScriptedScenario {
   private static final int CUT_SITE = 4;
   private static final int BACKLOG_WRITE_COUNT = 200;
+
+  /** Exceeds the feeds' retention, so a relay has trimmed what precedes its own backlog. */
+  private static final long TRIMMING_CUT_NANOS = 200 * SECOND;
 
   StaggeredHealScenarioTest() {
     super(
@@ -41,7 +44,7 @@ class StaggeredHealScenarioTest extends ScriptedScenario {
   void linksThatHealOneAfterAnotherStartNoCopy() {
     List<Runnable> heals = IntStream.range(0, CUT_SITE).mapToObj(this::cutLink).toList();
     IntStream.range(0, CUT_SITE).forEach(this::writeBacklog);
-    environment.loop.runFor(60 * SECOND);
+    environment.loop.runFor(TRIMMING_CUT_NANOS);
 
     healInOrder(heals);
 
@@ -53,7 +56,7 @@ class StaggeredHealScenarioTest extends ScriptedScenario {
     List<Runnable> heals =
         Stream.of(1, 2, 0).map(site -> cutLinks(site, List.of(3, CUT_SITE))).toList();
     writeBacklog(0);
-    environment.loop.runFor(60 * SECOND);
+    environment.loop.runFor(TRIMMING_CUT_NANOS);
 
     healInOrder(heals);
 
@@ -61,11 +64,25 @@ class StaggeredHealScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void originThatStaysUnreachableIsReplacedByACopy() {
+  void originThatStaysUnreachableIsReplayedFromTheLogOfARelay() {
     cutLink(0);
     List<Runnable> heals = IntStream.range(1, CUT_SITE).mapToObj(this::cutLink).toList();
     writeBacklog(0);
     environment.loop.runFor(60 * SECOND);
+
+    heals.forEach(Runnable::run);
+    environment.loop.runFor(3 * SECOND);
+
+    assertThat(hasCopied()).isFalse();
+    assertThat(awaitVersion(readAny(CUT_SITE, getKey(0)))).isEqualTo(BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
+  void originThatStaysUnreachableIsReplacedByACopy() {
+    cutLink(0);
+    List<Runnable> heals = IntStream.range(1, CUT_SITE).mapToObj(this::cutLink).toList();
+    writeBacklog(0);
+    environment.loop.runFor(TRIMMING_CUT_NANOS);
 
     heals.forEach(Runnable::run);
     environment.loop.runFor(9 * SECOND);
@@ -78,7 +95,7 @@ class StaggeredHealScenarioTest extends ScriptedScenario {
   void intermittentRelayDoesNotRestartTheTimeout() {
     List<Runnable> heals = IntStream.range(0, CUT_SITE).mapToObj(this::cutLink).toList();
     writeBacklog(0);
-    environment.loop.runFor(60 * SECOND);
+    environment.loop.runFor(TRIMMING_CUT_NANOS);
 
     Runnable healRelay = heals.get(1);
     for (int round = 0; round < 3; round++) {
@@ -96,7 +113,7 @@ class StaggeredHealScenarioTest extends ScriptedScenario {
     for (int round = 0; round < 3; round++) {
       List<Runnable> heals = Stream.of(1, 2, 3, 0).map(this::cutLink).toList();
       writeBacklog(0);
-      environment.loop.runFor(60 * SECOND);
+      environment.loop.runFor(TRIMMING_CUT_NANOS);
       healInOrder(heals);
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -45,7 +46,11 @@ final class Probes implements AutoCloseable {
         IntStream.range(0, config.partitionCount())
             .mapToObj(partition -> findKey(name, partition))
             .toList();
-    keys.forEach(key -> getClient(masterSite).write(key, createWrite(masterSite)));
+    // One after another, the records of 256 partitions take over a minute.
+    keys.stream()
+        .map(key -> getClient(masterSite).writeAsync(key, createWrite(masterSite)))
+        .toList()
+        .forEach(CompletableFuture::join);
     return keys;
   }
 

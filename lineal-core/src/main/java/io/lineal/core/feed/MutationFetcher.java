@@ -107,7 +107,7 @@ final class MutationFetcher {
           if (run != null) {
             keepReplay(run.endSequence(), replay);
           }
-          callback.accept(run == null ? null : run.mutations().finish());
+          callback.accept(run == null ? null : run.mutations());
         },
         cause -> {
           LOGGER.debug("Replay for a feed failed at sequence {}", firstSequence, cause);

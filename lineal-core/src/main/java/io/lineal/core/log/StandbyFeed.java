@@ -22,6 +22,11 @@ public final class StandbyFeed {
   private static final long THROTTLE_PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
   private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 8;
+
+  // Writers that await their replies add more entries than these limits while a status travels.
+  private static final long MAX_SYNCHRONIZED_LAG_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_CAUGHT_UP_LAG_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long UNKNOWN = -1;
 
   private final ReplicaRuntime runtime;
@@ -44,6 +49,11 @@ public final class StandbyFeed {
   /** At the last status. Writers that await their replies add many entries before the next one. */
   private long lagEntries;
 
+  /** The time in which this leader applies {@link #lagEntries}, at its rate before that status. */
+  private long lagNanos;
+
+  private long leaderPositionAtStatus;
+
   /** True if the standby was current at some time since its last start, silence or copy. */
   private boolean wasCurrent;
 
@@ -58,6 +68,7 @@ public final class StandbyFeed {
     this.pacer = new SendPacer(runtime.scheduler(), this::resumePushing);
     this.backlog = new BacklogReader(replica, log, this::resumePushing);
     this.statusNanos = runtime.getNanos();
+    this.leaderPositionAtStatus = state.getPosition();
   }
 
   public int getNode() {
@@ -125,7 +136,7 @@ public final class StandbyFeed {
   public boolean isCurrent() {
     return status != null
         && !status.copying()
-        && lagEntries <= MAX_SYNCHRONIZED_LAG_ENTRIES
+        && (lagEntries <= MAX_SYNCHRONIZED_LAG_ENTRIES || lagNanos <= MAX_SYNCHRONIZED_LAG_NANOS)
         && !runtime.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
@@ -211,12 +222,22 @@ public final class StandbyFeed {
     }
     wasCurrent &= !restarted && isLive() && !latest.copying();
     status = latest;
-    lagEntries = state.getPosition() - latest.appliedPosition();
-    caughtUp = latest.warm() && lagEntries <= MAX_CAUGHT_UP_LAG_ENTRIES;
+    measureLag(latest.appliedPosition());
+    caughtUp =
+        latest.warm()
+            && (lagEntries <= MAX_CAUGHT_UP_LAG_ENTRIES || lagNanos <= MAX_CAUGHT_UP_LAG_NANOS);
     statusNanos = runtime.getNanos();
     wasCurrent |= isCurrent();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
+  }
+
+  private void measureLag(long standbyPosition) {
+    long addedEntries = state.getPosition() - leaderPositionAtStatus;
+    lagEntries = state.getPosition() - standbyPosition;
+    lagNanos =
+        lagEntries < addedEntries ? getSilenceNanos() / addedEntries * lagEntries : Long.MAX_VALUE;
+    leaderPositionAtStatus = state.getPosition();
   }
 
   /**

@@ -7,7 +7,6 @@ import io.lineal.core.log.LogReplay;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
-import io.lineal.core.spi.Transport;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ final class LogMerger {
     this.replica = replica;
     this.commitLog = commitLog;
     this.standbys = standbys;
-    this.replay = new LogReplay(replica, log, Transport.CATCH_UP_MESSAGE_BYTES * 8);
+    this.replay = new LogReplay(replica, log);
   }
 
   /**
@@ -55,8 +54,7 @@ final class LogMerger {
       stopMerge("its first mutations are trimmed");
       return;
     }
-    for (ChangeReader changes = new ChangeReader(run.mutations().finish(), 0);
-        changes.hasNext(); ) {
+    for (ChangeReader changes = new ChangeReader(run.mutations(), 0); changes.hasNext(); ) {
       Change change = changes.next();
       if (change.getKind() != Change.Kind.IMAGE) {
         stopMerge("a mutation has only the changed fields of its record");

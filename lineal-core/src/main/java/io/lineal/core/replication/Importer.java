@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
 final class Importer {
   private static final int QUANTUM_BYTES = 64 << 10;
+  private static final int RETURNING_TURN_BYTES = 4 * QUANTUM_BYTES;
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
 
   private final ReplicaView replica;
@@ -87,7 +88,7 @@ final class Importer {
     return subscriptionIds;
   }
 
-  /** Returns the last sequence of each origin that has arrived in its current subscription. */
+  /** Returns the last sequence of each origin that has arrived. */
   SequenceVector getReceived() {
     SequenceVector received = new SequenceVector();
     streams.forEach(
@@ -137,13 +138,27 @@ final class Importer {
     int turnBytes = Math.min(commitLog.getCatchUpCapacityBytes(), QUANTUM_BYTES);
     boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(turnBytes);
     commitLog.appendCatchUpEntryIfFull();
+    int streamBytes = computeStreamTurnBytes();
     for (InboundStream stream : streams) {
-      imported |= !areStreamsPaused() && stream.importMutations(turnBytes);
+      imported |= !areStreamsPaused() && stream.importMutations(streamBytes);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {
       importChanges();
     }
+  }
+
+  /**
+   * X7: a busy thread runs turns at a fixed rate. A site that lags several origins is the one that
+   * returned, so its turns are larger than those of the sites that import only its backlog.
+   */
+  private int computeStreamTurnBytes() {
+    int backlogCount = (int) streams.stream().filter(InboundStream::isBehind).count();
+    int turnBytes =
+        backlogCount > 1
+            ? Math.max(RETURNING_TURN_BYTES / backlogCount, QUANTUM_BYTES)
+            : QUANTUM_BYTES;
+    return Math.min(commitLog.getCatchUpCapacityBytes(), turnBytes);
   }
 
   /**
@@ -358,7 +373,7 @@ final class Importer {
 
   /**
    * Returns the origins whose logs {@code stream} needs, unless it takes a copy from its source. A
-   * relay has only its history, so the origin may still have a mutation that is unavailable there.
+   * relay's log is trimmed by its own writes, so the origin may still have what it lacks.
    */
   private List<RemoteSite> listAwaitedOrigins(InboundStream stream) {
     if (!hasNextMutationAtSource(stream)) {
@@ -379,6 +394,6 @@ final class Importer {
   }
 
   private void restartStreams() {
-    streams.forEach(stream -> stream.restart(stream.getSource()));
+    streams.forEach(InboundStream::reset);
   }
 }

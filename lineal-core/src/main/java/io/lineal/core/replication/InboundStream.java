@@ -104,12 +104,18 @@ final class InboundStream {
         : next;
   }
 
-  /** Subscribes anew, from the appended sequence. */
+  /** Discards the received batches, and subscribes anew from the appended sequence. */
+  void reset() {
+    batches.clear();
+    receivedSequence = getAppendedSequence();
+    restart(source);
+  }
+
+  /** X9: subscribes anew, from the received sequence. */
   void restart(RemoteSite newSource) {
     source = newSource;
     subscriptionId++;
-    batches.clear();
-    receivedSequence = getAppendedSequence();
+    receivedSequence = getReceivedSequence();
     activityNanos = runtime.getNanos();
     unavailable = false;
   }
@@ -152,15 +158,18 @@ final class InboundStream {
   void handleBatch(StreamBatch batch) {
     long waitNanos = runtime.getNanos() - activityNanos;
     activityNanos = runtime.getNanos();
-    if (batch.subscriptionId() != subscriptionId) {
-      return;
-    }
+    // X9: a delayed batch of an earlier subscription is as good as its repetition.
+    boolean isCurrent = batch.subscriptionId() == subscriptionId;
     ChangeReader mutations = batch.mutations().readChanges();
     if (!mutations.hasNext()) {
-      unavailable = true;
-      lastAvailableSequence = batch.lastSequence();
+      if (isCurrent) {
+        unavailable = true;
+        lastAvailableSequence = batch.lastSequence();
+      }
     } else if (mutations.peek().getSequence() > receivedSequence + 1) {
-      restart(source);
+      if (isCurrent) {
+        restart(source);
+      }
     } else if (batch.lastSequence() > receivedSequence) {
       batches.add(new Batch(batch.mutations(), mutations));
       receivedSequence = batch.lastSequence();
@@ -192,10 +201,9 @@ final class InboundStream {
     while (importedBytes < maxBytes && !batches.isEmpty() && getAppendedSequence() < lastSequence) {
       ChangeReader mutations = batches.getFirst().remainder();
       ChangeRun run = batches.getFirst().run();
-      if (mutations.peek().offset() == 0
-          && run.changes().length <= maxBytes
-          && isReadyForAll(run, lastSequence)) {
-        if (importedBytes + run.changes().length > maxBytes) {
+      // A run that is appended whole keeps its packed encoding.
+      if (mutations.peek().offset() == 0 && isReadyForAll(run, maxBytes, lastSequence)) {
+        if (importedBytes > 0 && importedBytes + run.changes().length > maxBytes) {
           break; // The next turn takes it whole.
         }
         commitLog.addImports(run);
@@ -218,12 +226,17 @@ final class InboundStream {
     return importedBytes > 0;
   }
 
-  /** X2: returns true if the mutations of {@code run} can all be appended, in their order. */
-  private boolean isReadyForAll(ChangeRun run, long lastSequence) {
+  /**
+   * X2: returns true if the mutations of {@code run} can all be appended, in their order, and all
+   * start within {@code maxBytes}.
+   */
+  private boolean isReadyForAll(ChangeRun run, int maxBytes, long lastSequence) {
     SequenceVector appended = commitLog.getAppended().copy();
     for (ChangeReader mutations = run.readChanges(); mutations.hasNext(); ) {
       Change mutation = mutations.next();
-      if (!appended.isReadyFor(mutation) || mutation.getSequence() > lastSequence) {
+      if (!appended.isReadyFor(mutation)
+          || mutation.offset() >= maxBytes
+          || mutation.getSequence() > lastSequence) {
         return false;
       }
       appended.set(mutation.getOrigin(), mutation.getSequence());

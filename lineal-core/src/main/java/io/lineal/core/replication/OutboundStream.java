@@ -12,30 +12,21 @@ import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.PartitionState;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
-import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Another site's subscription to one origin. Mutations come from memory or, for this site's own,
- * from the queue. A relay (X4) has only its memory.
- */
+/** Another site's subscription to one origin. Mutations come from memory, or else the queue. */
 final class OutboundStream {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OutboundStream.class);
+  static final int BATCH_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2; // Its buffer doubles.
 
-  private static final int BATCH_BYTES =
-      Transport.CATCH_UP_MESSAGE_BYTES / 2; // Its buffer doubles.
   private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final PartitionState state;
-  private final LogReplay replay;
-  private final Runnable onReadFailure;
+  private final ReplayBuffer replay;
   private final RemoteSite subscriber;
   private final int origin;
   private final long subscriberEpoch;
@@ -57,35 +48,41 @@ final class OutboundStream {
   private long acknowledgedSequence;
   private long progressNanos;
   private boolean backlogged;
-  private boolean readingLog;
+
+  /** X7: what the current background turn may still send of a replay. */
+  private int turnBytes;
+
+  private boolean turnScheduled;
   private boolean closed;
 
-  OutboundStream(
-      ReplicaView replica,
-      PartitionLog.Writer log,
-      Runnable onReadFailure,
-      RemoteSite subscriber,
-      int origin) {
+  OutboundStream(ReplicaView replica, ReplayBuffer replay, RemoteSite subscriber, int origin) {
+    this.replica = replica;
     this.runtime = replica.runtime();
     this.state = replica.state();
-    this.replay = new LogReplay(replica, log, Transport.CATCH_UP_MESSAGE_BYTES);
-    this.onReadFailure = onReadFailure;
+    this.replay = replay;
     this.subscriber = subscriber;
     this.origin = origin;
-    this.window =
-        new SendWindow(
-            runtime
-                .settings()
-                .memoryLimits()
-                .getStreamBytes(runtime.getOtherSites(state.getMembership()).size() + 1));
+    long creditBytes = getCreditBytes(replica);
+    this.window = new SendWindow(creditBytes);
     this.pacer = new SendPacer(runtime.scheduler(), this::sendMutations);
     this.liveQuota = new LiveTrafficQuota(runtime);
     this.subscriberEpoch = subscriber.getEpoch();
     this.subscriptionId = subscriber.getStatus().subscriptionIds().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
-    this.nextSequence = acknowledgedSequence + 1;
+    long receivedSequence = subscriber.getStatus().received().get(origin);
+    if (receivedSequence > acknowledgedSequence) {
+      // X9: the subscriber still holds batches of an earlier subscription, of an unknown size.
+      window.add(receivedSequence, (int) creditBytes);
+    }
+    this.nextSequence = Math.max(acknowledgedSequence, receivedSequence) + 1;
     this.progressNanos = runtime.getNanos();
-    liveQuota.reset(acknowledgedSequence, getLastSequence());
+    liveQuota.reset(nextSequence - 1, getLastSequence());
+  }
+
+  /** O1: returns the limit on the mutations that a subscriber has been sent and not appended. */
+  static long getCreditBytes(ReplicaView replica) {
+    int siteCount = replica.runtime().getOtherSites(replica.state().getMembership()).size() + 1;
+    return replica.runtime().settings().memoryLimits().getStreamBytes(siteCount);
   }
 
   /** Returns true if the subscriber's last status still asks for this subscription. */
@@ -114,30 +111,75 @@ final class OutboundStream {
   }
 
   void sendMutations() {
-    while (!closed && !readingLog && hasUnsentMutations() && isWindowOpen() && pacer.isOpen()) {
-      if (remainder.hasNext()) {
-        pacer.add(sendFromRemainder());
-        continue;
-      }
-      ChangeRun latest =
-          origin == runtime.getSite() ? state.getHistory().findLatestOwnRun(nextSequence) : null;
-      if (latest != null) {
-        pacer.add(sendRun(nextSequence + latest.countChanges(), latest));
-        continue;
-      }
-      ByteSink mutations = new ByteSink(0);
-      long endSequence =
-          state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
-      if (endSequence > nextSequence) {
-        pacer.add(sendRun(endSequence, ChangeRun.of(mutations.finish())));
-      } else if (origin == runtime.getSite()) {
-        startLogRead();
-      } else {
-        reportUnavailable();
-      }
+    boolean hasSent = true;
+    while (hasSent && !closed && hasUnsentMutations() && isWindowOpen() && pacer.isOpen()) {
+      hasSent = sendNextBatch();
     }
     // A closed pacer alone is no backlog, since it delays a mutation by only one task.
     backlogged = hasUnsentMutations() && (pacer.isOpen() || !isWindowOpen());
+  }
+
+  /** Returns false if the next mutation is not at hand yet, or at all. */
+  private boolean sendNextBatch() {
+    if (remainder.hasNext()) {
+      sendFromRemainder();
+      return true;
+    }
+    if (replay.seekSequence(nextSequence) && mayReplay()) {
+      return sendFromReplay();
+    }
+    ChangeRun latest =
+        origin == runtime.getSite() ? state.getHistory().findLatestOwnRun(nextSequence) : null;
+    if (latest != null) {
+      sendRun(nextSequence + latest.countChanges(), latest);
+      return true;
+    }
+    ByteSink mutations = new ByteSink(0);
+    long endSequence =
+        state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
+    if (endSequence > nextSequence) {
+      sendRun(endSequence, ChangeRun.of(mutations.finish()));
+      return true;
+    }
+    if (mayReplay() && !replay.isMissing(nextSequence)) {
+      replay.requestRead();
+    } else {
+      reportUnavailable();
+    }
+    return false;
+  }
+
+  /**
+   * X4: returns false if the log may have mutations of another origin that are not part of its
+   * history: those beyond this replica's cursor, and those of a lost incarnation (K5).
+   */
+  private boolean mayReplay() {
+    return origin == runtime.getSite()
+        || (state.getProgress().isComplete()
+            && !state.getMembership().isRetired(origin, nextSequence - 1));
+  }
+
+  /** X7: a replay from the queue is catch-up work, except for its live quota. */
+  private boolean sendFromReplay() {
+    boolean isLive = nextSequence <= liveQuota.getLastLiveSequence();
+    if (!isLive && turnBytes <= 0) {
+      if (!turnScheduled) {
+        turnScheduled = true;
+        runtime.scheduler().executeInBackground(this::runTurn);
+      }
+      return false;
+    }
+    LogReplay.Run run = replay.takeRun();
+    replay.requestRead();
+    turnBytes -= isLive ? 0 : run.mutations().length;
+    sendRun(run.endSequence(), ChangeRun.of(run.mutations()));
+    return true;
+  }
+
+  private void runTurn() {
+    turnScheduled = false;
+    turnBytes = Transport.CATCH_UP_MESSAGE_BYTES;
+    sendMutations();
   }
 
   private boolean isWindowOpen() {
@@ -150,22 +192,29 @@ final class OutboundStream {
   }
 
   private long getLastSequence() {
+    return getLastSequence(replica, origin);
+  }
+
+  /** Returns the last sequence of {@code origin} that {@code replica} can send. */
+  static long getLastSequence(ReplicaView replica, int origin) {
     // For this site, use required: the log has its mutations even if the replica has lost the
     // records, and its cursor is lower (F8).
-    Progress progress = state.getProgress();
-    return (origin == runtime.getSite() ? progress.required() : progress.cursor()).get(origin);
+    Progress progress = replica.state().getProgress();
+    return (origin == replica.runtime().getSite() ? progress.required() : progress.cursor())
+        .get(origin);
   }
 
-  /** Sends the run or its first part, and returns the size of that. */
-  private int sendRun(long endSequence, ChangeRun mutations) {
+  /** Sends the run or its first part. */
+  private void sendRun(long endSequence, ChangeRun mutations) {
     if (mutations.getSentBytes().length <= subscriber.getStreamFlow().getMessageBytes()) {
-      return sendBatch(endSequence, mutations);
+      sendBatch(endSequence, mutations);
+    } else {
+      remainder = mutations.readChanges();
+      sendFromRemainder();
     }
-    remainder = mutations.readChanges();
-    return sendFromRemainder();
   }
 
-  private int sendFromRemainder() {
+  private void sendFromRemainder() {
     int maxBytes = Math.min(subscriber.getStreamFlow().getMessageBytes(), BATCH_BYTES);
     ByteSink mutations = new ByteSink(maxBytes);
     long endSequence = nextSequence;
@@ -176,11 +225,10 @@ final class OutboundStream {
         endSequence++;
       }
     }
-    return sendBatch(endSequence, ChangeRun.of(mutations.finish()));
+    sendBatch(endSequence, ChangeRun.of(mutations.finish()));
   }
 
-  /** Returns the unpacked size, which the subscriber holds in memory and has to apply. */
-  private int sendBatch(long endSequence, ChangeRun mutations) {
+  private void sendBatch(long endSequence, ChangeRun mutations) {
     ChangeRun sent = state.getFormatLevel() == FormatLevel.CURRENT ? mutations.pack() : mutations;
     subscriber.send(
         new StreamBatch(origin, subscriberEpoch, subscriptionId, endSequence - 1, sent));
@@ -189,7 +237,7 @@ final class OutboundStream {
     subscriber.getStreamFlow().recordMessage(sentBytes, inFlight.getUnacknowledgedBytes());
     inFlight.add(endSequence - 1, sentBytes);
     nextSequence = endSequence;
-    return mutations.changes().length;
+    pacer.add(mutations.changes().length);
   }
 
   /** Sends an empty batch, which tells the subscriber to take a copy (S1). */
@@ -198,42 +246,5 @@ final class OutboundStream {
         new StreamBatch(
             origin, subscriberEpoch, subscriptionId, nextSequence - 1, ChangeRun.EMPTY));
     closed = true;
-  }
-
-  /** X7: a replay from the queue is catch-up work, except for its live quota. */
-  private void startLogRead() {
-    readingLog = true;
-    if (nextSequence <= liveQuota.getLastLiveSequence()) {
-      readLog();
-    } else {
-      runtime.scheduler().executeInBackground(this::readLog);
-    }
-  }
-
-  private void readLog() {
-    if (!closed) {
-      replay.readRun(nextSequence, this::sendLoggedMutations, this::handleReadFailure);
-    }
-  }
-
-  private void sendLoggedMutations(LogReplay.@Nullable Run run) {
-    readingLog = false;
-    if (closed) {
-      return;
-    }
-    if (run == null) {
-      reportUnavailable();
-    } else if (run.endSequence() > nextSequence) {
-      sendRun(run.endSequence(), ChangeRun.of(run.mutations().finish()));
-    }
-    sendMutations();
-  }
-
-  /** The next status from the subscriber repeats the search, which notices any trimming. */
-  private void handleReadFailure(Exception cause) {
-    LOGGER.debug(
-        "Replay for site {} failed at sequence {}", subscriber.getSite(), nextSequence, cause);
-    readingLog = false;
-    onReadFailure.run();
   }
 }

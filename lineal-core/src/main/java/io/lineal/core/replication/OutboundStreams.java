@@ -5,6 +5,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.protocol.Limits;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Serves one site's subscriptions: to this site's mutations, and to any that it wants relayed. */
@@ -14,6 +15,7 @@ final class OutboundStreams {
   private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
+  private final Map<Integer, ReplayBuffer> replaysByOrigin = new TreeMap<>();
 
   OutboundStreams(
       ReplicaView replica, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
@@ -46,11 +48,18 @@ final class OutboundStreams {
         streamsByOrigin.remove(origin);
       }
       if (status.subscriptionIds().get(origin) != 0) {
-        streamsByOrigin.put(
-            origin, new OutboundStream(replica, log, onReadFailure, subscriber, origin));
+        ReplayBuffer replay = replaysByOrigin.computeIfAbsent(origin, this::createReplay);
+        streamsByOrigin.put(origin, new OutboundStream(replica, replay, subscriber, origin));
+      } else if (stream != null) {
+        Objects.requireNonNull(replaysByOrigin.remove(origin)).close();
       }
     }
     sendMutations();
+  }
+
+  private ReplayBuffer createReplay(int origin) {
+    long maxBytes = OutboundStream.getCreditBytes(replica);
+    return new ReplayBuffer(replica, log, origin, maxBytes, this::sendMutations, onReadFailure);
   }
 
   void sendMutations() {
@@ -60,5 +69,7 @@ final class OutboundStreams {
   void close() {
     streamsByOrigin.values().forEach(OutboundStream::close);
     streamsByOrigin.clear();
+    replaysByOrigin.values().forEach(ReplayBuffer::close);
+    replaysByOrigin.clear();
   }
 }
