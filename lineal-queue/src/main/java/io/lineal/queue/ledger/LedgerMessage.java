@@ -71,7 +71,7 @@ public sealed interface LedgerMessage {
 
   /**
    * Asks which of the ledgers are fenced. The reply is a FenceVerdicts. Sent only at {@code
-   * FormatLevel.CURRENT}; after it, a connection takes only further checks and pings.
+   * FormatLevel.CURRENT}, on a connection that has only checks and pings.
    */
   record CheckFences(long round, long[] ledgerIds) implements LedgerMessage {}
 

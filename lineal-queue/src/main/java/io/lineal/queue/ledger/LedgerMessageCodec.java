@@ -69,13 +69,19 @@ public final class LedgerMessageCodec {
 
   /** Returns a frame, with its length. */
   public static ByteBuf encode(LedgerMessage message, ByteBufAllocator allocator) {
-    return writeFrame(allocator.ioBuffer(SMALL_FRAME_BYTES + getEntryBytes(message)), message);
+    return writeFrame(allocator.ioBuffer(estimateFrameBytes(message)), message);
   }
 
-  /** Like {@link #encode}, into the empty buffer {@code frame}, which it returns. */
-  public static ByteBuf writeFrame(ByteBuf frame, LedgerMessage message) {
-    writeMessage(frame.writeInt(0), message);
-    return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
+  /** Like {@link #encode}, at the end of {@code out}, which it returns. */
+  public static ByteBuf writeFrame(ByteBuf out, LedgerMessage message) {
+    int startIndex = out.writerIndex();
+    writeMessage(out.writeInt(0), message);
+    return out.setInt(startIndex, out.writerIndex() - startIndex - Integer.BYTES);
+  }
+
+  /** Returns about the size of the frame of {@code message}. */
+  public static int estimateFrameBytes(LedgerMessage message) {
+    return SMALL_FRAME_BYTES + getEntryBytes(message);
   }
 
   private static int getEntryBytes(LedgerMessage message) {

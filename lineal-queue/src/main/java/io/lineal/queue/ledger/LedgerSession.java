@@ -50,6 +50,7 @@ public final class LedgerSession {
   private final Executor recoveryExecutor;
   private final Consumer<LedgerMessage> output;
   private boolean verified;
+  private boolean hasLogRequests;
   private boolean reservedForChecks;
   private SpaceReport lastReport = SpaceReport.INITIAL;
 
@@ -81,21 +82,31 @@ public final class LedgerSession {
    * @throws IOException if the caller must close the connection
    */
   public void handleMessage(LedgerMessage message) throws IOException {
-    if (verified && message instanceof CheckFences request) {
-      reservedForChecks = true;
-      output.accept(checkFences(request));
-    } else if (!reservedForChecks) {
-      handleLogRequest(message);
-    } else if (message instanceof Ping) {
-      output.accept(message);
+    reservedForChecks |= verified && !hasLogRequests && message instanceof CheckFences;
+    if (reservedForChecks) {
+      output.accept(answerCheck(message));
     } else {
-      throw new IOException(
-          "a connection for fence checks got a message of type "
-              + message.getClass().getSimpleName());
+      hasLogRequests |= !(message instanceof Hello || message instanceof Ping);
+      handleLogRequest(message);
     }
   }
 
-  /** Returns true from the first fence check. No later call of {@link #handleMessage} blocks. */
+  /** Like {@link #handleMessage} once {@link #isReservedForChecks}, but returns the reply. */
+  public LedgerMessage answerCheck(LedgerMessage message) throws IOException {
+    if (message instanceof CheckFences request) {
+      return checkFences(request);
+    }
+    if (message instanceof Ping) {
+      return message;
+    }
+    throw new IOException(
+        "a connection for fence checks got a message of type "
+            + message.getClass().getSimpleName());
+  }
+
+  /**
+   * Returns true from the first fence check. No reply is pending then, and no later call blocks.
+   */
   public boolean isReservedForChecks() {
     return reservedForChecks;
   }

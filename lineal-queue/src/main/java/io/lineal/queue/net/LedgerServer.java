@@ -3,7 +3,9 @@ package io.lineal.queue.net;
 import io.lineal.net.UnauthenticatedConnections;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessage.AddResult;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Tail;
 import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.LedgerSession;
 import io.lineal.security.NodeTls;
@@ -48,7 +50,7 @@ public final class LedgerServer implements Closeable {
   private static final long MAX_UNSENT_BYTES = 3L * LedgerMessageCodec.MAX_FRAME_BYTES;
 
   private final EventLoop loop = Channels.createLoop("ledger-io");
-  private final CheckLoops checkLoops = new CheckLoops();
+  private final CheckThreads checkThreads = new CheckThreads();
   private final ExecutorService readPool = createPool("ledger-read-");
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
@@ -98,7 +100,7 @@ public final class LedgerServer implements Closeable {
     }
     var _ =
         loop.scheduleWithFixedDelay(
-            checkLoops::closeSilentChannels,
+            checkThreads::closeSilentConnections,
             SILENCE_TIMEOUT_SECONDS,
             SILENCE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS);
@@ -130,6 +132,7 @@ public final class LedgerServer implements Closeable {
     channel
         .pipeline()
         .addLast(
+            // For the replies of other threads.
             new FlushConsolidationHandler(
                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
                 /* consolidateWhenNoReadInProgress= */ true),
@@ -155,8 +158,8 @@ public final class LedgerServer implements Closeable {
 
   @Override
   public void close() {
+    checkThreads.close();
     Channels.stopLoop(loop);
-    checkLoops.close();
     readPool.shutdown();
     recoveryPool.shutdown();
   }
@@ -165,11 +168,13 @@ public final class LedgerServer implements Closeable {
     private final Channel channel;
     private final ReadQueue reads;
     private final ReadQueue recoveryReads;
+    private final MessageSender sender;
     private final LedgerSession session;
     private boolean moved;
 
     SessionHandler(Channel channel, Hello ownIdentity) {
       this.channel = channel;
+      sender = new MessageSender(channel, tls != null);
       reads = new ReadQueue(channel, readPool);
       recoveryReads = new ReadQueue(channel, recoveryPool);
       session =
@@ -177,12 +182,14 @@ public final class LedgerServer implements Closeable {
     }
 
     private void sendMessage(LedgerMessage message) {
-      if (channel.isActive()
-          && session.isWelcomeCurrent()
-          && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
-        MessageSender.sendMessage(channel, tls != null, message);
-      } else {
+      if (!channel.isActive()
+          || !session.isWelcomeCurrent()
+          || channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
         var _ = channel.close();
+      } else if (message instanceof AddResult || message instanceof Tail || !loop.inEventLoop()) {
+        sender.queueMessage(message);
+      } else {
+        sender.sendMessage(message);
       }
     }
 
@@ -195,11 +202,12 @@ public final class LedgerServer implements Closeable {
       session.handleMessage(message);
       if (message instanceof LedgerMessage.Add) {
         scheduleSync();
-      } else if (!moved && session.isReservedForChecks()) {
+      } else if (!moved && session.isReservedForChecks() && checkThreads.hasCapacity()) {
         moved = true;
+
         channel.pipeline().remove(FlushConsolidationHandler.class);
         channel.pipeline().remove(ReadTimeoutHandler.class);
-        checkLoops.adoptChannel(channel);
+        checkThreads.adoptChannel(channel, session);
       }
     }
 

@@ -3,6 +3,7 @@ package io.lineal.queue.net;
 import io.lineal.queue.ledger.LedgerMessage;
 import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -34,7 +35,9 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
             context.alloc(), partialFrame, (ByteBuf) received);
     partialFrame = Unpooled.EMPTY_BUFFER;
     try {
-      for (ByteBuf body = readFrame(in); body != null; body = readFrame(in)) {
+      for (ByteBuf body = readFrame(in, maxFrameBytes);
+          body != null;
+          body = readFrame(in, maxFrameBytes)) {
         LedgerMessage message = LedgerMessageCodec.decode(body);
         maxFrameBytes = LedgerMessageCodec.MAX_FRAME_BYTES;
         context.fireChannelRead(message);
@@ -51,7 +54,7 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns the body of the next frame, or null if it is incomplete. */
-  private @Nullable ByteBuf readFrame(ByteBuf in) throws IOException {
+  static @Nullable ByteBuf readFrame(ByteBuf in, int maxFrameBytes) throws IOException {
     if (in.readableBytes() < Integer.BYTES) {
       return null;
     }
@@ -62,6 +65,11 @@ final class MessageDecoder extends ChannelInboundHandlerAdapter {
     return in.readableBytes() - Integer.BYTES < length
         ? null
         : in.skipBytes(Integer.BYTES).readSlice(length);
+  }
+
+  /** Returns the input that has not become a message yet. */
+  byte[] copyPartialFrame() {
+    return ByteBufUtil.getBytes(partialFrame);
   }
 
   @Override

@@ -1,8 +1,6 @@
 package io.lineal.queue.net;
 
 import io.lineal.queue.ledger.LedgerMessage;
-import io.lineal.queue.ledger.LedgerMessage.CheckFences;
-import io.lineal.queue.ledger.LedgerMessage.FenceVerdicts;
 import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,12 +10,17 @@ import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Writes messages to a channel. Those of a fence check skip Netty's allocator and pipeline if they
- * can, because a shard sends a thousand rounds a second (journal/event-loop-cycles.md).
+ * Writes messages to one channel. Those of one pass of its loop share a buffer and a system call,
+ * so that a shard's cost does not follow its partitions. They skip Netty's allocator and pipeline
+ * if they can (journal/event-loop-cycles.md). Thread-safe.
  */
 final class MessageSender {
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+
   private static final FastThreadLocal<ByteBuf> FRAMES =
       new FastThreadLocal<>() {
         @Override
@@ -26,41 +29,90 @@ final class MessageSender {
         }
 
         @Override
-        protected void onRemoval(ByteBuf frame) {
-          frame.release();
+        protected void onRemoval(ByteBuf frames) {
+          frames.release();
         }
       };
 
-  private MessageSender() {}
+  private final Channel channel;
+  private final boolean usesTls;
+  private final Runnable flushTask = this::flushBatch;
 
-  static void sendMessage(Channel channel, boolean usesTls, LedgerMessage message) {
-    if ((message instanceof CheckFences || message instanceof FenceVerdicts)
+  /** Confined to the channel's loop. */
+  private final List<LedgerMessage> batch = new ArrayList<>();
+
+  private int batchBytes;
+
+  MessageSender(Channel channel, boolean usesTls) {
+    this.channel = channel;
+    this.usesTls = usesTls;
+  }
+
+  /** Sends {@code message} at the end of the loop's pass, or at once from another thread. */
+  void queueMessage(LedgerMessage message) {
+    if (!channel.eventLoop().inEventLoop()) {
+      writeFrames(LedgerMessageCodec.encode(message, channel.alloc()));
+      return;
+    }
+    if (batch.isEmpty()) {
+      channel.eventLoop().execute(flushTask);
+    }
+    addMessage(message);
+  }
+
+  /** Sends {@code message} at once, after those that are queued. Only for the channel's loop. */
+  void sendMessage(LedgerMessage message) {
+    addMessage(message);
+    flushBatch();
+  }
+
+  private void addMessage(LedgerMessage message) {
+    int frameBytes = LedgerMessageCodec.estimateFrameBytes(message);
+    if (batchBytes + frameBytes > MAX_BATCH_BYTES) {
+      flushBatch();
+    }
+    batch.add(message);
+    batchBytes += frameBytes;
+  }
+
+  private void flushBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    if (batchBytes <= MAX_BATCH_BYTES
         && !usesTls
         && channel instanceof EpollSocketChannel epollChannel
-        && channel.eventLoop().inEventLoop()
         && channel.isActive()
         && channel.unsafe().outboundBuffer().totalPendingWriteBytes() == 0) {
-      sendDirectly(epollChannel, message);
+      sendDirectly((Socket) epollChannel.fd(), encodeBatch(FRAMES.get().clear()));
     } else {
-      writeFrame(channel, LedgerMessageCodec.encode(message, channel.alloc()));
+      writeFrames(encodeBatch(channel.alloc().ioBuffer(batchBytes)));
     }
   }
 
-  private static void sendDirectly(EpollSocketChannel channel, LedgerMessage message) {
-    ByteBuf frame = LedgerMessageCodec.writeFrame(FRAMES.get().clear(), message);
-    ByteBuffer bytes = frame.internalNioBuffer(0, frame.readableBytes());
+  private ByteBuf encodeBatch(ByteBuf frames) {
+    for (LedgerMessage message : batch) {
+      LedgerMessageCodec.writeFrame(frames, message);
+    }
+    batch.clear();
+    batchBytes = 0;
+    return frames;
+  }
+
+  private void sendDirectly(Socket socket, ByteBuf frames) {
+    ByteBuffer bytes = frames.internalNioBuffer(0, frames.readableBytes());
     try {
-      frame.skipBytes(((Socket) channel.fd()).send(bytes, bytes.position(), bytes.limit()));
+      frames.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
     } catch (IOException e) {
       channel.pipeline().fireExceptionCaught(e);
       return;
     }
-    if (frame.isReadable()) {
-      writeFrame(channel, channel.alloc().ioBuffer(frame.readableBytes()).writeBytes(frame));
+    if (frames.isReadable()) {
+      writeFrames(channel.alloc().ioBuffer(frames.readableBytes()).writeBytes(frames));
     }
   }
 
-  private static void writeFrame(Channel channel, ByteBuf frame) {
-    var _ = channel.writeAndFlush(frame, channel.voidPromise());
+  private void writeFrames(ByteBuf frames) {
+    var _ = channel.writeAndFlush(frames, channel.voidPromise());
   }
 }

@@ -8,7 +8,6 @@ import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
 import io.lineal.net.PacedLoop;
 import io.lineal.queue.ledger.LedgerMessage;
-import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
@@ -99,9 +98,9 @@ public final class SocketNetwork implements Network {
       implements Connection {
     private final Target target;
     private final Listener listener;
-    private final Runnable flushTask = this::flushEntries;
+
     private @Nullable Channel channel;
-    private boolean isFlushScheduled;
+    private @Nullable MessageSender sender;
     private boolean closed;
 
     SocketConnection(Target target, Listener listener) {
@@ -126,6 +125,7 @@ public final class SocketNetwork implements Network {
                             }
                           }));
       channel = attempt.channel();
+      sender = new MessageSender(channel, tls != null);
       // The attempt can end inside this call, from which the listener must get no event.
       var _ = attempt.addListener(_ -> schedule(Duration.ZERO, () -> handleAttempt(attempt)));
     }
@@ -208,22 +208,12 @@ public final class SocketNetwork implements Network {
 
     @Override
     public void send(LedgerMessage message) {
-      Channel open = requireNonNull(channel);
-      if (!(message instanceof LedgerMessage.Add)) {
-        MessageSender.sendMessage(open, tls != null, message);
-        return;
+      // A shard holds its replies for the round, and its loop has run this pass's tasks already.
+      if (message instanceof LedgerMessage.CheckFences) {
+        requireNonNull(sender).sendMessage(message);
+      } else {
+        requireNonNull(sender).queueMessage(message);
       }
-      // A shard's leaders append together, so one system call sends all their entries.
-      var _ = open.write(LedgerMessageCodec.encode(message, open.alloc()), open.voidPromise());
-      if (!isFlushScheduled) {
-        isFlushScheduled = true;
-        loop.execute(flushTask);
-      }
-    }
-
-    private void flushEntries() {
-      isFlushScheduled = false;
-      requireNonNull(channel).flush();
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityDirectory;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -55,7 +56,8 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
   private final CompletableFuture<Boolean> firstCommit = new CompletableFuture<>();
   private final CompletableFuture<Boolean> checkFailure = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
-  private volatile String replyThreadName = "";
+  private volatile String replyThreadStatus = "";
+  private volatile boolean recordsThreadStatus;
   private @Nullable NodeTls tls;
   private Path directory;
   private int port;
@@ -113,10 +115,14 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
 
   /** The node calls this before each reply. */
   private Map<String, Long> getDiskIds() {
-    String threadName = Thread.currentThread().getName();
-    if (threadName.startsWith("ledger-check")) {
-      replyThreadName = threadName;
+    if (recordsThreadStatus && Thread.currentThread().getName().equals("ledger-check")) {
+      try {
+        replyThreadStatus = Files.readString(Path.of("/proc/thread-self/status"));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
+
     return diskIds.get();
   }
 
@@ -225,6 +231,7 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
 
   @Test
   void answersOnEachCpuToWhichTheClientIsPinned() throws Exception {
+    recordsThreadStatus = true;
     List<Integer> cpus = ThreadScheduling.getProcessCpus();
     for (int cpu : List.of(cpus.getFirst(), cpus.getLast(), cpus.getFirst())) {
       loop.submit(() -> ThreadScheduling.setCpus(ThreadScheduling.CURRENT_THREAD, List.of(cpu)))
@@ -233,7 +240,7 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
         awaitCheck();
       }
 
-      assertThat(replyThreadName).startsWith("ledger-check-cpu" + cpu + "-");
+      assertThat(replyThreadStatus).contains("Cpus_allowed_list:\t" + cpu + "\n");
     }
   }
 
