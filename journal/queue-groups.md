@@ -56,9 +56,34 @@ exits, where it would have taken the ZooKeeper files for damaged.
 
 ## Measurements
 
-All runs had one site with two storage nodes and 12 partitions, on a machine with a load average of 80 to 150. The load was `write-heavy.toml` with one site weight and 30,000 records.
+Unless stated, a run had one site with two storage nodes and 12 partitions, on a machine with a load average of 70 to 150. The load was `write-heavy.toml` with one site weight and 30,000 records.
 
 | Run | Result |
 | --- | --- |
 | 3 groups, 3,000 operations/s. One voter of each group is killed at once for 12 s, and one of them returns with an empty disk | No error, no failover, no violation. The slowest write took 108 ms. The empty node copied only from its group, but for one warm-up entry |
 | The same load, with a whole group frozen for 18 s | No violation; 26% of the operations failed in the worst 5 s. All succeeded again after the resume |
+| Each of three groups is frozen in turn, while 120 keys are written | 29, 50 and 41 writes failed, and every key failed with exactly one group |
+| 1,500 operations/s. A fourth group is added, and then the first is removed with its three votes | 27 s and 30 s, for three logs each. No error and no violation. The slowest write took 283 ms |
+| 6 partitions, 10,000 records, 1,000 operations/s. Two groups grow to three (3 to 7 votes), a dead node is replaced, and `cluster restart` runs | 26 s, 16 s and 85 s. No error and no violation |
+| 256 partitions, 4 groups, 2,000 operations/s. One node of each group is killed. After a stop of the cluster, those four start with empty disks | No error and no violation; `verify` found no difference. The write p99 was 233 ms, and I did not separate the kills from the machine's load |
+
+None of these runs met the benchmark's latency limits on that machine.
+
+Space and writes per queue node, with 48 partitions, 300,000 records and then 5,000 operations/s for 20 s. One run each; the nodes of a run agreed within 1 MiB.
+
+| Groups | Journal at the end, MiB | Written up to the end of the load, MiB | Written in 15 s of the run, MiB | Cores of all queue nodes |
+| --- | --- | --- | --- | --- |
+| 1 | 449 | 746 | 56, probably with one new segment of 32 | 0.64 |
+| 2 | 257 | 422 | 14 | 1.13 |
+| 4 | 161 | 244 | 7 | 2.38 |
+
+The journal is 65 MiB of spare segments plus 384 MiB divided by the number of groups. CPU per node did not fall in these short runs. I suspected the polls, because every node asks
+every other twice a second. With 12 nodes and 256 partitions they took 2% of a core; the JIT compiler took 11% and the appends 9%.
+
+## Left
+
+- A transfer takes about 10 s per log, plus the copy, so a fourth group of a site with 256 partitions needs over ten minutes. Logs could move in parallel.
+- While one group has no majority, the planner makes no step in any group.
+- The logs of one group cannot be rebuilt alone from the storage nodes or the other sites.
+- Groups get equal counts of logs, whatever their disks or the logs' sizes.
+- No scenario of `lineal check` starts a cluster with groups. Several sites with groups, TLS, and a group with full disks have not been run.

@@ -1,5 +1,6 @@
 package io.lineal.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +42,15 @@ class QueueGrowthTest {
   void replacementOfOneOfThreeNodesNeedsNoGrowth() throws IOException {
     assertThat(growth.isFinished(createReport(4, /* voterCount= */ 3, /* readyCount= */ 3)))
         .isTrue();
+  }
+
+  @Test
+  void nodeThatThePreviousReleaseReportsIsInTheDefaultGroup() throws IOException {
+    String json =
+        "{'address':'host:1','draining':false,'ready':true,'voter':true,'log_count':1}"
+            .replace('\'', '"');
+
+    assertThat(Json.parse(json.getBytes(UTF_8), QueueMember.class).group()).isEqualTo(1);
   }
 
   private static MembershipReport createReport(int nodeCount, int voterCount, int readyCount) {

@@ -57,6 +57,16 @@ class ClusterConfigTest {
   }
 
   @Test
+  void readsAQueueGroupAndRejectsOneOutOfRange() throws IOException {
+    ClusterConfig config = readText(VALID + "group = 2\n");
+
+    assertThat(config.getQueueNodes()).map(QueueNodeConfig::group).containsExactly(1, 2);
+    assertThatThrownBy(() -> readText(VALID + "group = 0\n"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("group");
+  }
+
+  @Test
   void placesOneLeaderAndOneStandbyOnEachThread() throws IOException {
     ClusterConfig config = readText(VALID);
 
