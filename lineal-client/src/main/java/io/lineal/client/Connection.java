@@ -86,6 +86,7 @@ final class Connection {
   private final ClientSecurity security;
   private final Listener listener;
   private final Runnable flushTask = this::flushOutput;
+  private final QueueThrottle throttle = new QueueThrottle(System::nanoTime);
 
   private @Nullable Channel channel;
   private @Nullable ServerClock clock;
@@ -95,11 +96,6 @@ final class Connection {
   private int node = UNKNOWN_NODE;
   private long pingNanos;
   private boolean earlyPingDue;
-  private boolean earlyPingPending;
-
-  /** The token of the last early ping, which only reads the clock and is not a probe. */
-  private long earlyPingNanos;
-
   private int quietCheckCount;
   private boolean siteUnreadable;
   private int unreadableCheckCount;
@@ -144,10 +140,9 @@ final class Connection {
   void sendAttempt(ClientCall<?> call) {
     unansweredAttemptCount++;
     if (earlyPingDue) {
-      sendPing();
-      earlyPingNanos = pingNanos;
-      earlyPingPending = true;
+      sendPing(/* isProbe= */ false);
     }
+    throttle.countRequest();
     long serverDeadlineNanos = call.computeServerDeadline(requireNonNull(clock));
     if (call instanceof ReadCall read) {
       getOutput().addRead(read, serverDeadlineNanos);
@@ -163,6 +158,7 @@ final class Connection {
   void checkHealth(long nowNanos) {
     boolean received = receivedSinceCheck;
     receivedSinceCheck = false;
+    throttle.checkOverload(nowNanos);
     unreadableCheckCount = siteUnreadable ? unreadableCheckCount + 1 : 0;
     if (channel == null) {
       connectAfterDelay(IDLE_RECONNECT_DELAY_NANOS);
@@ -179,9 +175,9 @@ final class Connection {
       }
     } else if (unansweredAttemptCount > 0 || nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
       addUnansweredProbes(1);
-      sendPing();
+      sendPing(/* isProbe= */ true);
     } else {
-      earlyPingDue = !earlyPingPending && nowNanos - pingNanos >= EARLY_PING_INTERVAL_NANOS;
+      earlyPingDue = nowNanos - pingNanos >= EARLY_PING_INTERVAL_NANOS;
     }
   }
 
@@ -192,6 +188,16 @@ final class Connection {
    */
   long getBacklogNanos() {
     return MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS) * Math.max(0, unansweredProbeCount - 1);
+  }
+
+  /** Returns the longer of the backlog and an overload's delay. For any thread. */
+  long getQueueDelayNanos() {
+    return Math.max(getBacklogNanos(), throttle.getOverloadDelayNanos());
+  }
+
+  /** O9: returns true if {@code call} would wait too long for the server. For any thread. */
+  boolean refusesCall(ClientCall<?> call) {
+    return throttle.refusesCall(getBacklogNanos(), call.deadlineNanos);
   }
 
   String describeFailure() {
@@ -244,9 +250,11 @@ final class Connection {
     unansweredProbeCount += count;
   }
 
-  private void sendPing() {
+  /** Only the pong of a probe is awaited by the detection of silence. */
+  private void sendPing(boolean isProbe) {
     earlyPingDue = false;
     pingNanos = System.nanoTime();
+    throttle.recordPing(pingNanos, isProbe);
     sendFrame(new PingFrame(pingNanos));
   }
 
@@ -266,6 +274,9 @@ final class Connection {
   private void flushOutput() {
     RequestBuffer frames = output;
     if (frames != null && channel != null) {
+      if (throttle.needsPing()) {
+        sendPing(/* isProbe= */ false);
+      }
       output = null;
       channel.writeAndFlush(frames.finishEncoding(), channel.voidPromise());
     }
@@ -273,13 +284,12 @@ final class Connection {
 
   private void handleFrame(Frame frame) {
     if (frame instanceof PongFrame pong) {
-      if (earlyPingPending && pong.token() == earlyPingNanos) {
-        earlyPingPending = false;
-      } else {
+      long nowNanos = System.nanoTime();
+      if (throttle.recordPong(nowNanos)) {
         addUnansweredProbes(-1);
       }
       requireNonNull(clock)
-          .addReading(new ServerClock.Reading(pong.serverNanos(), pong.token(), System.nanoTime()));
+          .addReading(new ServerClock.Reading(pong.serverNanos(), pong.token(), nowNanos));
     } else if (frame instanceof WelcomeFrame welcome) {
       listener.checkWelcome(this, welcome);
       node = welcome.node();
@@ -379,7 +389,7 @@ final class Connection {
       siteUnreadable = false;
       channel = null;
       clock = null;
-      earlyPingPending = false;
+      throttle.reset();
       unansweredProbeCount = 0;
       unansweredAttemptCount = 0;
       if (output != null) {

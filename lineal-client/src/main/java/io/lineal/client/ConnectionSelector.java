@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import io.lineal.protocol.wire.Topology;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionSelector {
   static final int NO_LEADER = -1;
+
+  /** With a smaller gain, reads would take the capacity of two overloaded nodes from the writes. */
+  private static final long MIN_STANDBY_GAIN_NANOS = Duration.ofMillis(20).toNanos();
 
   private record Endpoint(String address, int shard) {}
 
@@ -76,10 +80,10 @@ final class ConnectionSelector {
     return routes.get(partition).leaderNode();
   }
 
-  /** Returns the backlog of the connection that a routed call tries first. For any thread. */
-  long getBacklogNanos(ClientCall<?> call) {
+  /** Returns true if the connection that a routed call tries first refuses it. For any thread. */
+  boolean refusesCall(ClientCall<?> call) {
     List<Connection> readers = routes.get(call.partition).readers();
-    return readers.isEmpty() ? 0 : readers.get(selectFirstReader(call, readers)).getBacklogNanos();
+    return !readers.isEmpty() && readers.get(selectFirstReader(call, readers)).refusesCall(call);
   }
 
   /**
@@ -159,7 +163,8 @@ final class ConnectionSelector {
     boolean prefersStandby =
         call.isStandbyAllowed()
             && readers.size() > 1
-            && readers.get(0).getBacklogNanos() > readers.get(1).getBacklogNanos();
+            && readers.get(0).getQueueDelayNanos()
+                > readers.get(1).getQueueDelayNanos() + MIN_STANDBY_GAIN_NANOS;
     return prefersStandby ? 1 : 0;
   }
 

@@ -42,12 +42,6 @@ final class Dispatcher {
   private static final int LENT_BUFFER_BYTES = 32 << 10;
   private static final int MAX_FREE_READ_COUNT = 4096;
 
-  /** At k times a server's capacity, the last call that is admitted waits k times the backlog. */
-  private static final int TIMEOUT_PER_BACKLOG = 8;
-
-  /** One pause of either process can look like a shorter backlog. */
-  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(150);
-
   private final EventLoop eventLoop;
   private final ConnectionSelector selector;
   private final InFlightLimiter limiter;
@@ -134,7 +128,7 @@ final class Dispatcher {
                   + call.byteCount
                   + " bytes; maxInFlightBytes is "
                   + limiter.getMaxBytes()));
-    } else if (isBacklogTooLong(call)) {
+    } else if (call.node == ClientCall.ROUTED && selector.refusesCall(call)) {
       call.completeExceptionally(new RefusedException(Status.OVERLOADED));
     } else if (!limiter.tryAcquire(call.byteCount)) {
       call.completeExceptionally(
@@ -249,16 +243,6 @@ final class Dispatcher {
             scheduleRetry(call, nowNanos);
           }
         });
-  }
-
-  /**
-   * Returns true if the server's backlog would use too much of the remaining timeout of {@code
-   * call}. Refusing it in the client costs the overloaded server nothing (journal/overload.md).
-   */
-  private boolean isBacklogTooLong(ClientCall<?> call) {
-    long backlogNanos = call.node == ClientCall.ROUTED ? selector.getBacklogNanos(call) : 0;
-    return backlogNanos >= MIN_BACKLOG_NANOS
-        && backlogNanos * TIMEOUT_PER_BACKLOG > call.deadlineNanos - System.nanoTime();
   }
 
   private void runDrainTask() {

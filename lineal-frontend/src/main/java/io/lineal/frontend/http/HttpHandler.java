@@ -5,6 +5,7 @@ import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.service.Caller;
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
@@ -40,7 +41,7 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
       HttpConnection connection,
       EventLoopGroup shards,
       BooleanSupplier draining) {
-    super(guard, /* windowSize= */ 1, /* readsRepliesLate= */ false);
+    super("http", guard, /* windowSize= */ 1, /* readsRepliesLate= */ false);
     this.guard = guard;
     this.dispatcher = dispatcher;
     this.connection = connection;
@@ -52,20 +53,27 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
   protected CompletableFuture<Response> execute(
       ReceivedRequest message, long sequence, Arrival arrival, ResultBudget results) {
     countRecordRequests(message);
+    chargeWork(
+        WorkCosts.HTTP_REQUEST_NANOS
+            + (message.body().length == 0
+                ? 0
+                : WorkCosts.computeWriteNanos(message.body().length)));
     boolean isServed =
         guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
     long readStartNanos = getReadStartNanos(arrival);
     return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
-        policy ->
-            new Caller(
-                policy,
-                results,
-                arrival.earliestNanos(),
-                readStartNanos,
-                null,
-                /* linkedWrite= */ null));
+        policy -> {
+          setIdentity(policy);
+          return new Caller(
+              policy,
+              results,
+              arrival.earliestNanos(),
+              readStartNanos,
+              null,
+              /* linkedWrite= */ null);
+        });
   }
 
   private void countRecordRequests(ReceivedRequest message) {

@@ -1,7 +1,11 @@
 package io.lineal.frontend.net;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Limits;
+import io.lineal.security.AccessPolicy;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -88,6 +92,13 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private final boolean readsRepliesLate;
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Queue<Exchange> running = new ArrayDeque<>();
+
+  /** The encodings of large results, each of which needs a turn. */
+  private final Queue<Runnable> encodings = new ArrayDeque<>(1);
+
+  private final String protocol;
+  private @Nullable ChannelHandlerContext handlerContext;
+  private @Nullable ConnectionTurns turns;
   private long startedCount;
   private volatile long lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
@@ -100,7 +111,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private boolean moving;
 
   /** {@code readsRepliesLate} is true if clients may write a whole pipeline before they read. */
-  protected PipeliningHandler(ConnectionGuard guard, int windowSize, boolean readsRepliesLate) {
+  protected PipeliningHandler(
+      String protocol, ConnectionGuard guard, int windowSize, boolean readsRepliesLate) {
+    this.protocol = protocol;
     this.readAhead = new ReadAhead(guard, readsRepliesLate);
     this.guard = guard;
     this.windowSize = windowSize;
@@ -135,6 +148,42 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Returns false if the next request must wait for a reply, although the window has room. */
   protected boolean mayStartRequest() {
     return true;
+  }
+
+  /**
+   * Returns false if {@code request}, which is next, must wait for capacity that other connections
+   * use too. {@link #resumePipeline} must then follow. The counts are of this connection's
+   * requests.
+   */
+  protected boolean prepareRequest(Q request, Arrival arrival, int waitingCount, int runningCount) {
+    return true;
+  }
+
+  /** Runs when no further request can start. */
+  protected void releaseCapacity() {}
+
+  protected final void resumePipeline() {
+    scheduleAdvance(requireNonNull(handlerContext));
+  }
+
+  /** O8: counts the work of a request, beyond the bytes of its reply. */
+  protected final void chargeWork(long costNanos) {
+    getTurns().chargeWork(costNanos);
+  }
+
+  /** O8: makes the connection use the share of {@code policy}'s identity. For any thread. */
+  public final void setIdentity(AccessPolicy policy) {
+    getTurns().setIdentity(policy);
+  }
+
+  private ConnectionTurns getTurns() {
+    return requireNonNull(turns);
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    handlerContext = context;
+    turns = new ConnectionTurns(context.channel(), protocol, () -> runTurn(context));
   }
 
   /**
@@ -287,8 +336,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     waiting.clear();
     running.clear();
+    encodings.clear();
     readAhead.resetStall();
     closed = true;
+    getTurns().closeFlow();
+    releaseCapacity();
   }
 
   @Override
@@ -315,14 +367,44 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void advancePipeline(ChannelHandlerContext context) {
-    if (moving) {
+    if (moving || (needsTurn(context) && getTurns().requestTurn())) {
       return;
     }
+    runPipeline(context, /* hasTurn= */ false);
+    if (awaitsTurn(context)) {
+      getTurns().requestTurn();
+    }
+  }
+
+  private boolean runTurn(ChannelHandlerContext context) {
+    try {
+      runPipeline(context, /* hasTurn= */ true);
+      return awaitsTurn(context);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      exceptionCaught(context, failure);
+      return false;
+    }
+  }
+
+  private boolean needsTurn(ChannelHandlerContext context) {
+    return !encodings.isEmpty() || canStartRequest(context);
+  }
+
+  private boolean awaitsTurn(ChannelHandlerContext context) {
+    boolean needsTurn = !moving && needsTurn(context);
+    if (!needsTurn) {
+      releaseCapacity();
+    }
+    return needsTurn;
+  }
+
+  /** Replies that are ready need no turn. */
+  private void runPipeline(ChannelHandlerContext context, boolean hasTurn) {
     advanceScheduled = true;
     boolean sent = false;
     do {
       sent |= sendReplies(context);
-    } while (startRequests(context));
+    } while (hasTurn && (encodeLargeResult() || startRequests(context)));
     advanceScheduled = false;
     if (sent) {
       guard.recordProgress();
@@ -359,6 +441,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private void moveConnection(ChannelHandlerContext context, EventLoop eventLoop) {
     nextEventLoop = null;
     moving = true;
+    getTurns().closeFlow();
     guard.getArrivals().setSuspended(true);
     Channel channel = context.channel();
     EventLoop previous = channel.eventLoop();
@@ -375,9 +458,25 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
         .addListener(_ -> previous.execute(() -> eventLoop.register(channel).addListener(resume)));
   }
 
+  private boolean encodeLargeResult() {
+    if (encodings.isEmpty() || !getTurns().hasTimeLeft()) {
+      return false;
+    }
+    encodings.remove().run();
+    return true;
+  }
+
+  private boolean canStartRequest(ChannelHandlerContext context) {
+    Exchange next = waiting.peek();
+    return next != null
+        && hasWindowRoom()
+        && context.channel().isWritable()
+        && prepareRequest(next.request, next.arrival, waiting.size(), running.size());
+  }
+
   private boolean startRequests(ChannelHandlerContext context) {
     boolean started = false;
-    while (!waiting.isEmpty() && hasWindowRoom() && context.channel().isWritable()) {
+    while (encodings.isEmpty() && getTurns().hasTimeLeft() && canStartRequest(context)) {
       Exchange exchange = removeWaitingExchange();
       exchange.sequence = ++startedCount;
       running.add(exchange);
@@ -405,7 +504,16 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       exceptionCaught(context, failure);
     } else if (!context.executor().inEventLoop()) {
       context.executor().execute(() -> handleOutcome(context, exchange, reply, null));
-    } else if (context.channel().isActive()) {
+    } else if (!closed && WorkCosts.isBulkTransfer(exchange.results.getReservedBytes())) {
+      encodings.add(() -> deliverReplyOrClose(context, exchange, reply));
+      scheduleAdvance(context);
+    } else {
+      deliverReplyOrClose(context, exchange, reply);
+    }
+  }
+
+  private void deliverReplyOrClose(ChannelHandlerContext context, Exchange exchange, R reply) {
+    if (context.channel().isActive()) {
       try {
         deliverReply(context, exchange, reply);
       } catch (RuntimeException | OutOfMemoryError encodingFailure) {
@@ -436,6 +544,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       encoded = encode(exchange.request, refusal);
       guard.charge(encoded.readableBytes());
     }
+    chargeWork(WorkCosts.computeTransferNanos(encoded.readableBytes()));
     exchange.reply = encoded;
     exchange.chargedBytes += encoded.readableBytes();
     if (windowSize == 1 && waiting.isEmpty() && !advanceScheduled) {

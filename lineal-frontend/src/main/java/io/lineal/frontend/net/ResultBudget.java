@@ -66,6 +66,10 @@ public final class ResultBudget {
     requiredBytes -= releasedBytes;
   }
 
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
   synchronized void releaseAll() {
     released = true;
     guard.release(reservedBytes);

@@ -12,6 +12,7 @@ import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.LinkedWrite;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.SharedRead;
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
@@ -72,6 +73,7 @@ final class CommandRunner {
         isHandshake(command, words) ? () -> AccessPolicy.ANONYMOUS : state.getPrincipal();
     AccessPolicy policy = authorizeCommand(command, principal);
     List<Key> keys = command.keys().extract(words);
+    handler.recordCommand(policy, estimateCostNanos(command, words, keys));
     for (int index = 1; index < keys.size() && !slots.isStandalone(); index++) {
       if (keys.get(index).getSlot() != keys.getFirst().getSlot()) {
         return handler.createResult(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
@@ -80,17 +82,32 @@ final class CommandRunner {
     Reply redirect = findRedirect(command, keys, policy);
     if (keys.size() >= LargeCommandLimit.MIN_KEY_COUNT && !largeCommands.tryAcquire(keys.size())) {
       if (command.write()) {
-        writeGate.recordShedCommand(sequence);
+        writeGate.recordShedCommand(sequence, SHED_REPLY);
       }
       return handler.createResult(Reply.error("REFUSED " + LargeCommandLimit.CAUSE));
     }
     running.addCommand(sequence, command.write(), keys, redirect != null);
     Reply refusal =
-        command.write() && writeGate.followsShedCommand(arrival) ? SHED_REPLY : redirect;
+        command.write() && writeGate.followsShedCommand(arrival)
+            ? writeGate.getShedReply()
+            : redirect;
     Execution execution =
         new Execution(command, words, keys, principal, sequence, arrival, results, refusal);
     enqueueCommand(execution);
     return execution.result;
+  }
+
+  private static long estimateCostNanos(Command command, List<byte[]> words, List<Key> keys) {
+    long keyNanos = keys.size() * WorkCosts.REDIS_KEY_NANOS;
+    if (!command.write()) {
+      return keyNanos;
+    }
+    long byteCount = 0;
+    for (byte[] word : words) {
+      byteCount += word.length;
+    }
+    return keyNanos
+        + keys.size() * WorkCosts.computeWriteNanos(byteCount / Math.max(keys.size(), 1));
   }
 
   /** Lets a command share a read or a commit with those that wait before it for the same key. */

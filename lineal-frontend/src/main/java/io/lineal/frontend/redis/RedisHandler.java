@@ -8,12 +8,15 @@ import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Limits;
+import io.lineal.security.AccessPolicy;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One Redis connection: its window, its timeouts, and what it sheds when memory is scarce. */
@@ -28,6 +31,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private static final RedisRequest SHED_REQUEST =
       new RedisRequest.Rejected(CommandRunner.SHED_REPLY.text(), /* fatal= */ false);
 
+  private static final Reply.Refusal OVERLOAD_REPLY =
+      new Reply.Refusal("REFUSED the storage node is overloaded");
+
   /** A reply, and the protocol version that was in effect for its command. */
   record Result(Reply reply, boolean resp3) {}
 
@@ -36,6 +42,13 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final WriteGate writeGate = new WriteGate();
   private final RunningCommands running = new RunningCommands();
   private final CommandRunner runner;
+  private final WriteWindow.Pipeline writes;
+  private final BiConsumer<Result, Throwable> writeFinisher;
+
+  /** The request for which {@code command} was looked up last. */
+  private @Nullable RedisRequest nextRequest;
+
+  private @Nullable Command nextCommand;
 
   RedisHandler(
       ConnectionGuard guard,
@@ -44,9 +57,12 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       SlotMap slots,
       LargeCommandLimit largeCommands,
       ConnectionState state,
+      WriteWindow writeWindow,
       EventExecutor eventLoop) {
-    super(guard, RunningCommands.WINDOW_SIZE, /* readsRepliesLate= */ true);
+    super("redis", guard, RunningCommands.WINDOW_SIZE, /* readsRepliesLate= */ true);
     this.commands = commands;
+    this.writes = writeWindow.new Pipeline(this::resumePipeline);
+    this.writeFinisher = (_, _) -> writeWindow.finishWrite();
     this.state = state;
     this.runner =
         new CommandRunner(
@@ -56,15 +72,38 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected CompletableFuture<Result> execute(
       RedisRequest request, long sequence, Arrival arrival, ResultBudget results) {
+    chargeWork(WorkCosts.FRAME_NANOS);
     if (request instanceof RedisRequest.Rejected rejected) {
       if (rejected.isRefusal()) {
-        writeGate.recordShedCommand(sequence);
+        writeGate.recordShedCommand(sequence, CommandRunner.SHED_REPLY);
       }
       return createResult(Reply.error(rejected.error()));
     }
-    List<byte[]> words = ((RedisRequest.Command) request).words();
+    Command command = findCommand(request);
+    nextRequest = null;
+    boolean isWrite = command != null && command.write();
+    if (isWrite && !writes.tryStartWrite()) {
+      writeGate.recordShedCommand(sequence, OVERLOAD_REPLY);
+      return createResult(OVERLOAD_REPLY);
+    }
+    CompletableFuture<Result> result =
+        submitCommand(
+            command, ((RedisRequest.Command) request).words(), sequence, arrival, results);
+    if (isWrite) {
+      var _ = result.whenComplete(writeFinisher);
+    }
+    return result;
+  }
+
+  private CompletableFuture<Result> submitCommand(
+      @Nullable Command found,
+      List<byte[]> words,
+      long sequence,
+      Arrival arrival,
+      ResultBudget results) {
     try {
-      Command command = commands.getCommand(Invocation.toKeyword(words.getFirst()));
+      Command command =
+          found == null ? commands.getCommand(Invocation.toKeyword(words.getFirst())) : found;
       if (!command.acceptsWordCount(words.size())) {
         throw Invocation.createArityError(command.name());
       }
@@ -72,6 +111,42 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     } catch (RuntimeException exception) {
       return createResult(Errors.toReply(exception));
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The lookup is kept for one instance.
+  private @Nullable Command findCommand(RedisRequest request) {
+    if (request != nextRequest) {
+      nextRequest = request;
+      nextCommand =
+          request instanceof RedisRequest.Command(List<byte[]> words)
+              ? commands.findCommand(Invocation.toKeyword(words.getFirst()))
+              : null;
+    }
+    return nextCommand;
+  }
+
+  @Override
+  protected boolean prepareRequest(
+      RedisRequest request, Arrival arrival, int waitingCount, int runningCount) {
+    Command command = findCommand(request);
+    return command == null
+        || !command.write()
+        || writes.prepareWrite(
+            waitingCount,
+            runningCount,
+            isBulk() ? DeadlineClock.SYSTEM.getNanos() : arrival.earliestNanos(),
+            /* writeExpires= */ !isBulk());
+  }
+
+  @Override
+  protected void releaseCapacity() {
+    nextRequest = null;
+    writes.releasePermits();
+  }
+
+  void recordCommand(AccessPolicy policy, long costNanos) {
+    setIdentity(policy);
+    chargeWork(costNanos);
   }
 
   CompletableFuture<Result> createResult(Reply reply) {
@@ -141,10 +216,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected @Nullable Result refuseReply(RedisRequest request, Result result, String cause) {
-    Command command =
-        request instanceof RedisRequest.Command(List<byte[]> words)
-            ? commands.findCommand(Invocation.toKeyword(words.getFirst()))
-            : null;
+    Command command = findCommand(request);
     return command == null || command.write()
         ? null
         : new Result(Reply.error("REFUSED " + cause), result.resp3());

@@ -6,9 +6,13 @@ import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.net.RemoteInputNotifier;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.security.Authenticator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ public final class RedisProtocol implements Listener.Protocol {
 
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
+  private final Map<EventLoop, WriteWindow> writeWindows = new ConcurrentHashMap<>();
   private final NodeView view;
   private final SlotMap slots;
   private final @Nullable Authenticator authenticator;
@@ -79,9 +84,13 @@ public final class RedisProtocol implements Listener.Protocol {
             () -> guard.chargeInput(RedisHandler.WORD_BYTES),
             guard::findInputRefusalCause);
     guard.passExcessInput();
+    EventLoop eventLoop = pipeline.channel().eventLoop();
+    WriteWindow writeWindow =
+        writeWindows.computeIfAbsent(
+            eventLoop, _ -> new WriteWindow(eventLoop, DeadlineClock.SYSTEM::getNanos));
     pipeline.addLast(
         decoder,
         new RedisHandler(
-            guard, commands, records, slots, largeCommands, state, pipeline.channel().eventLoop()));
+            guard, commands, records, slots, largeCommands, state, writeWindow, eventLoop));
   }
 }

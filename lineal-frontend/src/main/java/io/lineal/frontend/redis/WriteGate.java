@@ -23,8 +23,16 @@ final class WriteGate {
 
   private @Nullable Long shedReplyNanos;
 
-  void recordShedCommand(long sequence) {
+  private Reply.Refusal shedReply = CommandRunner.SHED_REPLY;
+
+  /** The writes that follow the command get {@code reply}. */
+  void recordShedCommand(long sequence, Reply.Refusal reply) {
     unsentShedSequence = sequence;
+    shedReply = reply;
+  }
+
+  Reply.Refusal getShedReply() {
+    return shedReply;
   }
 
   /**

@@ -2,6 +2,8 @@ package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.StoredRecord;
+import io.lineal.net.FairScheduler;
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.ReadLevel;
@@ -34,6 +36,7 @@ import io.lineal.server.replica.ReplicaRunner;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
 final class ClientConnection extends AcceptedConnection implements Responder {
@@ -115,9 +118,19 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       // The header is written last, so that a failure of the copy leaves no partial frame.
       ByteBuf out = output.reserve(ReplyFrame.OVERHEAD_BYTES + length);
       record.copyTo(out.internalNioBuffer(out.writerIndex() + ReplyFrame.OVERHEAD_BYTES, length));
+      chargeWork(WorkCosts.computeTransferNanos(length));
       ReplyFrame.writeHeader(out, requestId, Status.OK, levelCode, length);
       out.writerIndex(out.writerIndex() + length);
     }
+  }
+
+  @Override
+  protected FairScheduler.Flow openFlow(BooleanSupplier turn) {
+    String groupName =
+        principal.equals(Principal.UNRESTRICTED) || !isAuthenticated()
+            ? FairScheduler.getAnonymousGroupName("native", getChannel().remoteAddress())
+            : principal.getPolicy().getName();
+    return shard.getClientScheduler().openFlow(groupName, turn);
   }
 
   @Override
@@ -207,8 +220,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       throw new MalformedFrameException("the node is of another cluster of the same name");
     }
     switch (frame) {
-      case WriteFrame write ->
-          recordRequests.handleWrite(write.request(), shard.getInputNanos(), writeResponder);
+      case WriteFrame write -> {
+        chargeWork(WorkCosts.computeWriteNanos(write.request().fields().length));
+        recordRequests.handleWrite(write.request(), shard.getInputNanos(), writeResponder);
+      }
       case ScanFrame scan -> pageRequests.handleScan(scan);
       case PullFrame pull -> pageRequests.handlePull(pull);
       case PingFrame ping -> sendPong(ping.token());
@@ -310,6 +325,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     if (isClosed()) {
       return;
     }
+    chargeWork(WorkCosts.computeTransferNanos(recordLength));
     ReplyFrame.write(
         output.reserve(ReplyFrame.OVERHEAD_BYTES + recordLength),
         requestId,
@@ -331,7 +347,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     if (answer instanceof ScanPageFrame page && !hasReplyCapacity(LARGE_REPLY_BYTES)) {
       refuseRequest(page.requestId(), Status.OVERLOADED);
     } else {
+      long unsentBytes = output.getUnsentBytes();
       sendFrame(answer);
+      chargeWork(
+          WorkCosts.computeTransferNanos(Math.max(output.getUnsentBytes() - unsentBytes, 0)));
     }
   }
 

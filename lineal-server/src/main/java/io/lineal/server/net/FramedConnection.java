@@ -3,7 +3,9 @@ package io.lineal.server.net;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import io.lineal.net.FairScheduler;
 import io.lineal.net.TimerAlignment;
+import io.lineal.net.WorkCosts;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,11 +34,8 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   /** The interval of {@link #handleTick}. */
   protected static final Duration TICK = Duration.ofMillis(500);
 
-  /**
-   * One read can hold thousands of requests. Without this bound an overloaded shard's passes
-   * outlast the failure detectors of its clients and standbys (journal/overload.md).
-   */
-  private static final int MAX_FRAMES_PER_TURN = 256;
+  /** A connection that awaits its turn with this much input leaves the rest in its socket. */
+  private static final int MAX_QUEUED_INPUT_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
@@ -48,6 +48,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   private final long maxSilentTicks;
   private @Nullable Channel channel;
+  private FairScheduler.@Nullable Flow flow;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   // Ticks are counted instead of time, so that a pause of this process is not the peer's silence.
   private int silentTicks;
@@ -68,6 +69,16 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
    * @throws MalformedFrameException to close the connection with an error frame
    */
   protected abstract boolean consumeFrame(ByteBuf in);
+
+  /** O8: returns this connection's share of the shard, in which {@code turn} consumes frames. */
+  protected FairScheduler.Flow openFlow(BooleanSupplier turn) {
+    return shard.peerScheduler.openFlow("", turn);
+  }
+
+  /** Counts work for this connection, beyond the {@link WorkCosts#FRAME_NANOS} of each frame. */
+  protected final void chargeWork(long costNanos) {
+    requireNonNull(flow).charge(costNanos);
+  }
 
   /** Runs in {@link #adoptChannel}, before the first frame is consumed. */
   protected void handleAdopted() {}
@@ -93,12 +104,13 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     output.attach(connectedChannel);
     input = unreadInput;
     handleAdopted();
-    consumeInput();
+    requestTurn();
   }
 
   /** Gives up the channel without closing it, and returns the bytes that were not consumed. */
   protected final ByteBuf releaseChannel() {
     closed = true;
+    requireNonNull(flow).close();
     getChannel().config().setAutoRead(false);
     getChannel().pipeline().remove(this);
     ByteBuf unreadInput = input;
@@ -145,6 +157,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     input = Unpooled.EMPTY_BUFFER;
     output.discard();
     if (channel != null) {
+      requireNonNull(flow).close();
       var _ = channel.close();
     }
     handleClosed(cause);
@@ -153,6 +166,10 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    flow = openFlow(this::runTurn);
+    if (closed) {
+      flow.close();
+    }
     scheduleTick();
   }
 
@@ -170,7 +187,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
     silentTicks = 0;
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
-    consumeInput();
+    requestTurn();
     detachInput();
   }
 
@@ -185,41 +202,82 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelInactive(ChannelHandlerContext context) {
+    // The last frame can state why the other side has closed.
+    FairScheduler.Flow current = requireNonNull(flow);
+    if (current.isQueued()) {
+      current.runTurnNow();
+    }
     close("closed by the other side");
   }
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    handleFailure(cause);
+  }
+
+  private void handleFailure(Throwable cause) {
     if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
-      LOG.error("The connection with {} failed", context.channel().remoteAddress(), cause);
+      LOG.error("The connection with {} failed", getChannel().remoteAddress(), cause);
     }
     close(cause.toString());
   }
 
-  private void consumeInput() {
+  private void requestTurn() {
+    FairScheduler.Flow current = requireNonNull(flow);
+    current.requestTurn();
+    if (current.isQueued()) {
+      updateReading();
+    }
+  }
+
+  /** Returns true if input remains for another turn. */
+  private boolean runTurn() {
     shard.setInInputBatch(true);
     try {
-      for (int frameCount = 0; input.isReadable() && !pauseIfOutputIsFull(); frameCount++) {
-        if (frameCount == MAX_FRAMES_PER_TURN) {
-          pauseReading();
-          scheduleResume();
-          return;
-        }
-        if (!consumeFrame(input)) {
-          detachInput();
-          input.discardSomeReadBytes();
-          handleBufferGrowth(input.capacity());
-          return;
-        }
-      }
+      return consumeInput(requireNonNull(flow));
     } catch (MalformedFrameException e) {
       closeWithError(requireNonNull(e.getMessage()));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      handleFailure(e);
     } finally {
       shard.setInInputBatch(false);
+    }
+    return false;
+  }
+
+  private boolean consumeInput(FairScheduler.Flow current) {
+    while (input.isReadable() && !pauseIfOutputIsFull()) {
+      if (!current.hasTimeLeft()) {
+        silentTicks = 0;
+        updateReading();
+        return true;
+      }
+      current.charge(WorkCosts.FRAME_NANOS);
+      if (!consumeFrame(input)) {
+        detachInput();
+        input.discardSomeReadBytes();
+        handleBufferGrowth(input.capacity());
+        break;
+      }
     }
     if (!input.isReadable()) {
       input.release();
       input = Unpooled.EMPTY_BUFFER;
+    }
+    setReading(!paused);
+    return false;
+  }
+
+  /** For a connection that awaits a turn. Each change costs a system call, so few get one. */
+  private void updateReading() {
+    if (input.readableBytes() > MAX_QUEUED_INPUT_BYTES) {
+      setReading(false);
+    }
+  }
+
+  private void setReading(boolean reading) {
+    if (!closed && getChannel().config().isAutoRead() != reading) {
+      getChannel().config().setAutoRead(reading);
     }
   }
 
@@ -246,7 +304,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   private void pauseReading() {
     paused = true;
-    getChannel().config().setAutoRead(false);
+    setReading(false);
   }
 
   private void scheduleResume() {
@@ -260,8 +318,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     resumeScheduled = false;
     if (paused && !closed) {
       paused = false;
-      getChannel().config().setAutoRead(true);
-      consumeInput();
+      requestTurn();
     }
   }
 

@@ -2,6 +2,7 @@ package io.lineal.server.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.net.FairScheduler;
 import io.lineal.net.PacedLoop;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.queue.net.ThreadScheduling;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
  * PacedLoop paced}, unless its {@link PacingTrial} shows that this slows its clients.
  */
 public final class Shard extends SingleThreadIoEventLoop
-    implements BackgroundQueue.Loop, PacedLoop {
+    implements BackgroundQueue.Loop, FairScheduler.Owner, PacedLoop {
   /** The shortest time between two writes of an output that tolerates delay. */
   private static final long DELAYED_FLUSH_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -34,6 +35,11 @@ public final class Shard extends SingleThreadIoEventLoop
   private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
   final ChunkPool chunks = new ChunkPool();
+
+  /** Other nodes have a part of each pass to themselves, so no client delays replication. */
+  final FairScheduler peerScheduler = new FairScheduler(this::defer);
+
+  private final FairScheduler clientScheduler = new FairScheduler(this::defer);
 
   private final Deque<Runnable> cycleTasks = new ArrayDeque<>();
   private final Deque<Runnable> lateTasks = new ArrayDeque<>();
@@ -97,6 +103,11 @@ public final class Shard extends SingleThreadIoEventLoop
   /** Returns this thread's instance of {@code type}. Only for this thread. */
   public <T> T getShared(Class<T> type, Supplier<T> factory) {
     return type.cast(sharedObjects.computeIfAbsent(type, _ -> factory.get()));
+  }
+
+  @Override
+  public FairScheduler getClientScheduler() {
+    return clientScheduler;
   }
 
   /** Runs {@code task} when this thread has spare time. Only for this thread. */

@@ -1,0 +1,117 @@
+package io.lineal.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** O9: a model of a connection whose server reads 100 requests in each millisecond. */
+class QueueThrottleTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final int CAPACITY = 100;
+
+  private enum Kind {
+    FIRST_REQUEST,
+    LAST_REQUEST,
+    PING
+  }
+
+  private record Item(Kind kind, long sentNanos) {}
+
+  private long nowNanos;
+  private final QueueThrottle throttle = new QueueThrottle(() -> nowNanos);
+  private final Deque<Item> socket = new ArrayDeque<>();
+  private final List<Long> delays = new ArrayList<>();
+  private int probeCount;
+  private int refusedCount;
+  private int lastRequestCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300, 1000})
+  void overloadKeepsTheServerBusyAndItsQueueShort(int offeredCount) {
+    run(4000, offeredCount, CAPACITY);
+    assertThat(delays).allMatch(nanos -> nanos < 1900 * MILLISECOND);
+    run(2000, offeredCount, CAPACITY);
+    assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 60 * MILLISECOND);
+    assertThat(lastRequestCount).isBetween(2000 * CAPACITY * 45 / 100, 2000 * CAPACITY * 55 / 100);
+
+    run(100, CAPACITY / 2, CAPACITY);
+    run(1000, CAPACITY / 2, CAPACITY);
+    assertThat(refusedCount).isZero();
+    run(1, 100 * CAPACITY, CAPACITY);
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void burstIsAdmittedWhole() {
+    run(20, 50 * CAPACITY, CAPACITY);
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void shortPauseOfTheServerCausesNoRefusal() {
+    run(1000, 60, CAPACITY);
+    run(200, 60, 0);
+    assertThat(refusedCount).isZero();
+    run(1000, 60, CAPACITY);
+    assertThat(refusedCount).isZero();
+  }
+
+  /** The counts are for each millisecond. */
+  private void run(int millis, int offeredCount, int servedCount) {
+    delays.clear();
+    refusedCount = 0;
+    lastRequestCount = 0;
+    for (int step = 0; step < millis; step++) {
+      nowNanos += MILLISECOND;
+      if (nowNanos % (Connection.CHECK_INTERVAL_MILLIS * MILLISECOND) == 0) {
+        throttle.checkOverload(nowNanos);
+        if (probeCount == 0 || servedCount > 0) {
+          probeCount++;
+          sendPing(true);
+        }
+      }
+      sendRequests(offeredCount);
+      serveRequests(servedCount);
+    }
+  }
+
+  private void sendRequests(int count) {
+    long backlogNanos =
+        Connection.CHECK_INTERVAL_MILLIS * MILLISECOND * Math.max(probeCount - 1, 0);
+    for (int index = 0; index < count; index++) {
+      if (throttle.refusesCall(backlogNanos, nowNanos + 2000 * MILLISECOND)) {
+        refusedCount++;
+      } else {
+        throttle.countRequest();
+        socket.add(new Item(index < count / 2 ? Kind.FIRST_REQUEST : Kind.LAST_REQUEST, nowNanos));
+      }
+    }
+    if (throttle.needsPing()) {
+      sendPing(false);
+    }
+  }
+
+  private void sendPing(boolean isProbe) {
+    throttle.recordPing(nowNanos, isProbe);
+    socket.add(new Item(Kind.PING, nowNanos));
+  }
+
+  private void serveRequests(int count) {
+    for (int leftCount = count; leftCount > 0 && !socket.isEmpty(); ) {
+      Item item = socket.remove();
+      if (item.kind() == Kind.PING) {
+        probeCount -= throttle.recordPong(nowNanos) ? 1 : 0;
+      } else {
+        leftCount--;
+        delays.add(nowNanos - item.sentNanos());
+        lastRequestCount += item.kind() == Kind.LAST_REQUEST ? 1 : 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.lineal.frontend.net;
+
+import io.lineal.net.FairScheduler;
+import io.lineal.security.AccessPolicy;
+import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * O8: one connection's share of its event loop, which follows its identity and its thread. On a
+ * thread that runs no replica, each turn is immediate and unlimited.
+ */
+final class ConnectionTurns {
+  private final Channel channel;
+  private final String protocol;
+  private final BooleanSupplier turn;
+  private FairScheduler.@Nullable Flow flow;
+  private @Nullable String flowIdentityName;
+  private volatile @Nullable String identityName;
+  private boolean running;
+  private long turnCount;
+
+  /** {@code turn} returns true if it needs another. */
+  ConnectionTurns(Channel channel, String protocol, BooleanSupplier turn) {
+    this.channel = channel;
+    this.protocol = protocol;
+    this.turn = turn;
+  }
+
+  /** For any thread. */
+  void setIdentity(AccessPolicy policy) {
+    boolean isNamed =
+        !policy.equals(AccessPolicy.UNRESTRICTED) && !policy.equals(AccessPolicy.ANONYMOUS);
+    if (isNamed && !policy.getName().equals(identityName)) {
+      identityName = policy.getName();
+    }
+  }
+
+  /** Returns true if a turn has run inside this call. */
+  boolean requestTurn() {
+    if (!(channel.eventLoop() instanceof FairScheduler.Owner owner)) {
+      turn.getAsBoolean();
+      return true;
+    }
+    String name = identityName;
+    if (name != null && !running && !name.equals(flowIdentityName)) {
+      closeFlow();
+    }
+    if (flow == null) {
+      flowIdentityName = name;
+      flow =
+          owner
+              .getClientScheduler()
+              .openFlow(
+                  name == null
+                      ? FairScheduler.getAnonymousGroupName(protocol, channel.remoteAddress())
+                      : name,
+                  this::runTurn);
+    }
+    long previousCount = turnCount;
+    flow.requestTurn();
+    return turnCount != previousCount;
+  }
+
+  boolean hasTimeLeft() {
+    return flow == null || flow.hasTimeLeft();
+  }
+
+  void chargeWork(long costNanos) {
+    if (flow != null) {
+      flow.charge(costNanos);
+    }
+  }
+
+  /** Must precede a change of the connection's thread, and follow its end. */
+  void closeFlow() {
+    if (flow != null) {
+      flow.close();
+      flow = null;
+    }
+  }
+
+  private boolean runTurn() {
+    turnCount++;
+    running = true;
+    try {
+      return turn.getAsBoolean();
+    } finally {
+      running = false;
+    }
+  }
+}
