@@ -1,5 +1,7 @@
 package io.lineal.core.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,7 +48,7 @@ final class ReadPermits {
     while (grantNanosByHolder.size() < PERMIT_COUNT && !tasksByWaiter.isEmpty()) {
       Object owner = tasksByWaiter.keySet().iterator().next();
       grantNanosByHolder.put(owner, nowNanos);
-      tasksByWaiter.remove(owner).run();
+      requireNonNull(tasksByWaiter.remove(owner)).run();
     }
   }
 }
