@@ -39,7 +39,7 @@ final class ConnectionTurns {
   /** Returns true if a turn has run inside this call. */
   boolean requestTurn() {
     if (!(channel.eventLoop() instanceof FairScheduler.Owner owner)) {
-      turn.getAsBoolean();
+      var _ = turn.getAsBoolean();
       return true;
     }
     String name = identityName;
