@@ -1,16 +1,17 @@
 package io.lineal.queue;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.HintFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,11 @@ final class CommittedPositions implements AutoCloseable {
   private static final SharedValue.Format<LogPositions> FORMAT =
       new SharedValue.Format<>(VERSION, LogPositions::write, LogPositions::read);
 
-  private final Map<Integer, Long> positions = new ConcurrentHashMap<>();
+  private final AtomicLongArray positions = new AtomicLongArray(LogPositions.MAX_PARTITION_COUNT);
+
+  /** Exceeds every partition that has a position. */
+  private final AtomicInteger partitionCount = new AtomicInteger();
+
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable Thread writerThread;
 
@@ -50,37 +55,48 @@ final class CommittedPositions implements AutoCloseable {
 
   /** Returns 0 if no entry is known. */
   long getPosition(int partition) {
-    return positions.getOrDefault(partition, 0L);
+    return partition < partitionCount.get() ? positions.get(partition) : 0;
   }
 
   void raisePosition(int partition, long position) {
-    positions.merge(partition, position, Math::max);
+    if (position > getPosition(partition)) {
+      positions.accumulateAndGet(partition, position, Math::max);
+      if (partition >= partitionCount.get()) {
+        partitionCount.accumulateAndGet(partition + 1, Math::max);
+      }
+    }
   }
 
   LogPositions copyPositions(UUID queueId) {
-    return new LogPositions(queueId.toString(), Map.copyOf(positions));
+    long[] copy = new long[partitionCount.get()];
+    Arrays.setAll(copy, positions::get);
+    return new LogPositions(queueId.toString(), ImmutableLongArray.copyOf(copy));
   }
 
   /** Returns false, and changes nothing, unless {@code reported} is of {@code queueId}. */
   boolean mergePositions(LogPositions reported, UUID queueId) {
     boolean isSameQueue = reported.queueId().equals(queueId.toString());
     if (isSameQueue) {
-      reported.positions().forEach(this::raisePosition);
+      for (int partition = 0; partition < reported.positions().length(); partition++) {
+        raisePosition(partition, reported.positions().get(partition));
+      }
     }
     return isSameQueue;
   }
 
   private void storeUntilClosed(HintFile file, UUID queueId) {
     try (file) {
-      Map<Integer, Long> written = Map.of();
-      Map<Integer, Long> synced = written;
+      LogPositions written = new LogPositions(queueId.toString(), ImmutableLongArray.of());
+      LogPositions synced = written;
       boolean isLastRound = false;
       for (long round = 1; !isLastRound; round++) {
         isLastRound = closed.await(WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        if (!written.equals(positions)) {
-          written = new HashMap<>(positions);
-          file.writeValue(FORMAT.encode(new LogPositions(queueId.toString(), written)));
+        LogPositions current = copyPositions(queueId);
+        if (!written.equals(current)) {
+          written = current;
+          file.writeValue(FORMAT.encode(written));
         }
+
         if ((isLastRound || round % WRITES_PER_SYNC == 0) && !synced.equals(written)) {
           file.syncValue();
           synced = written;

@@ -26,6 +26,7 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   private final PartitionLedgers ledgers;
   private final OwnerThread owner;
+  private final MajorityCache majority;
   private final long recoveredPosition;
   private LedgerChain chain;
 
@@ -51,6 +52,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     this.ledgers = ledgers;
     this.chain = chain;
     this.owner = owner;
+    majority = new MajorityCache(ledgers.getClient());
     recoveredPosition = chain.ledgers().getLast().startPosition() - 1;
     committedPosition = recoveredPosition;
     maxTrimPosition = recoveredPosition + 1;
@@ -78,12 +80,12 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public QueueSpace getSpace() {
-    return ledgers.getClient().getSpace(chain.ensemble().bookieIds());
+    return majority.getMajority(chain.ensemble()).space();
   }
 
   @Override
   public long getCapacityBytes() {
-    return ledgers.getCapacityBytes(chain.ensemble());
+    return majority.getMajority(chain.ensemble()).capacityBytes() / ledgers.countLogsOfJournals();
   }
 
   @Override

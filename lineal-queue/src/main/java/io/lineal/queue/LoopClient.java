@@ -1,14 +1,12 @@
 package io.lineal.queue;
 
-import io.lineal.core.spi.QueueSpace;
 import io.lineal.net.HostResolver;
 import io.lineal.queue.ledger.FenceChecker;
 import io.lineal.queue.ledger.LedgerClient;
+import io.lineal.queue.ledger.ReachableNodes;
 import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.NodeTls;
 import io.netty.channel.EventLoop;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,16 +41,8 @@ final class LoopClient {
     loopThread.execute(client::start);
   }
 
-  Set<String> getReachableNodeIds() {
-    return client.getReachableNodeIds();
-  }
-
-  QueueSpace getSpace(List<String> ensemble) {
-    return client.getSpace(ensemble);
-  }
-
-  long getCapacityBytes(List<String> ensemble) {
-    return client.getCapacityBytes(ensemble);
+  ReachableNodes getReachableNodes() {
+    return client.getReachableNodes();
   }
 
   /** Runs {@code action} on the loop: inside this call if that is the calling thread. */

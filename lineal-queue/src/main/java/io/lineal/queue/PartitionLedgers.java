@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The ledgers of one partition log, and their chain. Opening, reading and trimming block. */
 final class PartitionLedgers {
@@ -27,6 +27,8 @@ final class PartitionLedgers {
 
   private record StoredChain(LedgerChain chain, int version) {}
 
+  private record Assignment(QueueMembership membership, Ensemble ensemble, int logCount) {}
+
   private final MetadataStore metadata;
   private final LoopClient client;
   private final Supplier<QueueMembership> membership;
@@ -34,6 +36,8 @@ final class PartitionLedgers {
   private final int partition;
 
   private final String path;
+  private final MajorityCache assignedMajority;
+  private volatile @Nullable Assignment assignment;
 
   PartitionLedgers(
       MetadataStore metadata,
@@ -45,6 +49,7 @@ final class PartitionLedgers {
     this.membership = membership;
     this.metadata = metadata;
     this.client = client;
+    assignedMajority = new MajorityCache(client);
     this.committedPositions = committedPositions;
     this.partition = partition;
 
@@ -108,10 +113,9 @@ final class PartitionLedgers {
     committedPositions.raisePosition(partition, position);
   }
 
-  /** Returns this log's share of the journals of {@code ensemble}. */
-  long getCapacityBytes(Ensemble ensemble) {
-    return client.getCapacityBytes(ensemble.bookieIds())
-        / membership.get().countLogsOfGroup(partition);
+  /** Returns the number of logs that share the journals of this one. */
+  int countLogsOfJournals() {
+    return getAssignment().logCount();
   }
 
   LoopClient getClient() {
@@ -123,14 +127,24 @@ final class PartitionLedgers {
   }
 
   Ensemble getAssignedEnsemble() {
-    return membership.get().getEnsemble(partition);
+    return getAssignment().ensemble();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A membership is immutable, and rarely replaced.
+  private Assignment getAssignment() {
+    QueueMembership current = membership.get();
+    Assignment cached = assignment;
+    if (cached == null || cached.membership() != current) {
+      cached =
+          new Assignment(
+              current, current.getEnsemble(partition), current.countLogsOfGroup(partition));
+      assignment = cached;
+    }
+    return cached;
   }
 
   boolean isMajorityReachable() {
-    List<String> ensemble = getAssignedEnsemble().bookieIds();
-    Set<String> reachableIds = client.getReachableNodeIds();
-    return ensemble.stream().filter(reachableIds::contains).count()
-        >= Quorums.getMajority(ensemble.size());
+    return assignedMajority.getMajority(getAssignedEnsemble()).isReachable();
   }
 
   /** Returns a number that grows when any writer stores or repeats an entry. Does not block. */

@@ -305,10 +305,22 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   @Override
   public PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop) {
     Supplier<@Nullable PartitionLedgers> ledgersIfJoined =
-        () -> {
-          SiteRecord joinedSite = site;
-          return joinedSite == null ? null : createLedgers(joinedSite, partition, loop);
+        new Supplier<>() {
+          private @Nullable SiteRecord cachedSite;
+          private @Nullable PartitionLedgers ledgers;
+
+          @Override
+          @SuppressWarnings("ReferenceEquality") // Only a join replaces the record.
+          public @Nullable PartitionLedgers get() {
+            SiteRecord joinedSite = site;
+            if (joinedSite != null && joinedSite != cachedSite) {
+              cachedSite = joinedSite;
+              ledgers = createLedgers(joinedSite, partition, loop);
+            }
+            return ledgers;
+          }
         };
+
     // This connects the loop at once, so that a standby is ready for a failover.
     var _ = ledgersIfJoined.get();
     return new QueueLog(ledgersIfJoined, new OwnerThread(ownerThread));
@@ -332,7 +344,8 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   public boolean isConnected(QueueNodeAddress node) {
     return site != null
         && clients.values().stream()
-            .allMatch(client -> client.getReachableNodeIds().contains(node.getBookieId()));
+            .allMatch(
+                client -> client.getReachableNodes().getNodeIds().contains(node.getBookieId()));
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.lineal.queue;
+import com.google.common.primitives.ImmutableLongArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -235,7 +236,7 @@ final class DiskFaultTest {
     rollBackUnobservedEntries();
     QueueClient opener = site.joinClient();
 
-    assertThat(opener.mergeCommittedPositions(new LogPositions("other", Map.of(0, 30L)))).isFalse();
+    assertThat(opener.mergeCommittedPositions(new LogPositions("other", ImmutableLongArray.of(30)))).isFalse();
     assertThat(opener.mergeCommittedPositions(client.getCommittedPositions())).isTrue();
 
     assertOpenIsRefused(opener, /* firstNeededPosition= */ 1);

@@ -28,22 +28,32 @@ final class IndexPages implements Closeable {
   static final int NO_SLOT = 0;
 
   private static final int CHECKSUM_OFFSET = PAGE_LENGTH * Long.BYTES;
-  private static final int MAX_CACHED_PAGE_COUNT = 128;
+  private static final int SHARED_PAGE_COUNT = 128;
+
+  /** 16 MiB. */
+  private static final int MAX_CACHED_PAGE_COUNT = 4096;
 
   private final RandomAccessFile file;
   private final Consumer<Throwable> onFailure;
   private final LinkedHashMap<Integer, long[]> cachedPages =
-      new LinkedHashMap<>(2 * MAX_CACHED_PAGE_COUNT, 0.75f, /* accessOrder= */ true);
+      new LinkedHashMap<>(2 * SHARED_PAGE_COUNT, 0.75f, /* accessOrder= */ true);
   private final BitSet usedSlots = new BitSet();
   private final BitSet dirtySlots = new BitSet();
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
   private int minFreeSlot = NO_SLOT + 1;
+  private int maxCachedCount = SHARED_PAGE_COUNT;
 
   /** {@code onFailure} receives an error after which only a new scan restores the index. */
   IndexPages(Path path, Consumer<Throwable> onFailure) throws IOException {
     this.onFailure = onFailure;
     file = new RandomAccessFile(path.toFile(), "rw");
     Files.delete(path);
+  }
+
+  /** Sizes the cache so that appends to all ledgers in turn find their last pages in it. */
+  void setLedgerCount(int ledgerCount) {
+    maxCachedCount =
+        Math.min(SHARED_PAGE_COUNT + ledgerCount + ledgerCount / 2, MAX_CACHED_PAGE_COUNT);
   }
 
   /** Returns the slot of a new page, whose locations are all {@link Locations#ABSENT}. */
@@ -81,7 +91,7 @@ final class IndexPages implements Closeable {
   }
 
   private void cachePage(int slot, long[] page) {
-    while (cachedPages.size() >= MAX_CACHED_PAGE_COUNT) {
+    while (cachedPages.size() >= maxCachedCount) {
       Map.Entry<Integer, long[]> eldest = cachedPages.firstEntry();
       if (dirtySlots.get(eldest.getKey()) && !tryWritePage(eldest.getKey(), eldest.getValue())) {
         break;

@@ -4,6 +4,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.lineal.queue.journal.Inventory.EntryRange;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable contents of the journal, which a scan rebuilds at each start. Only a trim point takes
@@ -19,10 +22,17 @@ import java.util.concurrent.locks.LockSupport;
 final class JournalIndex {
   private final IndexPages pages;
   private final NavigableMap<Long, LedgerIndex> ledgers = new TreeMap<>();
+
+  /** The same ledgers, for the lookups of each append. */
+  private final LongObjectMap<LedgerIndex> ledgersById = new LongObjectHashMap<>();
+
   private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
   private final Map<Integer, EntryAddress> trimPointByPartition = new HashMap<>();
   private final Map<Integer, Long> liveBytesBySegment = new HashMap<>();
   private final Map<Integer, Long> corruptCountBySegment = new HashMap<>();
+
+  /** Null after a change. Peers poll it twice a second. */
+  private @Nullable Inventory inventory;
 
   JournalIndex(IndexPages pages) {
     this.pages = pages;
@@ -30,6 +40,7 @@ final class JournalIndex {
 
   /** Notes a durable record. A later copy of an entry replaces the earlier one. */
   synchronized void add(JournalRecord record, long location) {
+    inventory = null;
     if (record.isFence()) {
       int partition = LedgerIds.getPartition(record.ledgerId());
       fencedLedgerIdByPartition.merge(partition, record.ledgerId(), Math::max);
@@ -41,7 +52,14 @@ final class JournalIndex {
   }
 
   private void setLocation(EntryAddress address, long location) {
-    LedgerIndex ledger = ledgers.computeIfAbsent(address.ledgerId(), _ -> new LedgerIndex(pages));
+    inventory = null;
+    LedgerIndex ledger = ledgersById.get(address.ledgerId());
+    if (ledger == null) {
+      ledger = new LedgerIndex(pages);
+      ledgers.put(address.ledgerId(), ledger);
+      ledgersById.put(address.ledgerId(), ledger);
+      pages.setLedgerCount(ledgers.size());
+    }
     addLiveBytes(ledger.getLocation(address.entryId()), -1);
     ledger.setLocation(address.entryId(), location);
     addLiveBytes(location, 1);
@@ -57,7 +75,7 @@ final class JournalIndex {
   }
 
   synchronized long getLocation(EntryAddress address) {
-    LedgerIndex ledger = ledgers.get(address.ledgerId());
+    LedgerIndex ledger = ledgersById.get(address.ledgerId());
     return ledger == null ? Locations.ABSENT : ledger.getLocation(address.entryId());
   }
 
@@ -66,7 +84,7 @@ final class JournalIndex {
   }
 
   synchronized long getLastEntryId(long ledgerId) {
-    LedgerIndex ledger = ledgers.get(ledgerId);
+    LedgerIndex ledger = ledgersById.get(ledgerId);
     return ledger == null ? -1 : ledger.getLastEntryId();
   }
 
@@ -102,6 +120,7 @@ final class JournalIndex {
   }
 
   synchronized void markSegmentCorrupt(JournalSegment segment) {
+    inventory = null;
     for (LedgerIndex ledger : ledgers.values()) {
       ledger.markSegmentCorrupt(
           segment.getNumber(),
@@ -140,9 +159,14 @@ final class JournalIndex {
   }
 
   private synchronized boolean raiseTrimPoint(EntryAddress trimPoint) {
-    return !isTrimmed(trimPoint)
-        && !trimPoint.equals(
-            trimPointByPartition.put(LedgerIds.getPartition(trimPoint.ledgerId()), trimPoint));
+    int partition = LedgerIds.getPartition(trimPoint.ledgerId());
+    EntryAddress previous = trimPointByPartition.get(partition);
+    if (previous != null && !previous.isBefore(trimPoint)) {
+      return false;
+    }
+    trimPointByPartition.put(partition, trimPoint);
+    inventory = null;
+    return true;
   }
 
   /** Returns true if entries before {@code trimPoint} may remain. */
@@ -152,6 +176,7 @@ final class JournalIndex {
     if (first == null || first.getKey() > trimPoint.ledgerId()) {
       return false;
     }
+    inventory = null;
     boolean isEarlierLedger = first.getKey() < trimPoint.ledgerId();
     long endEntryId = isEarlierLedger ? Long.MAX_VALUE : trimPoint.entryId();
     if (first.getValue().removeFirstBelow(endEntryId, location -> addLiveBytes(location, -1))) {
@@ -159,38 +184,47 @@ final class JournalIndex {
     }
     if (isEarlierLedger) {
       ledgers.remove(first.getKey());
+      ledgersById.remove(first.getKey().longValue());
+      pages.setLedgerCount(ledgers.size());
     }
     return isEarlierLedger;
   }
 
   synchronized Inventory getInventory() {
-    List<EntryRange> entries = new ArrayList<>();
-    ledgers.forEach((id, ledger) -> entries.addAll(toRanges(id, ledger.getReadableEntryIds())));
-    return new Inventory(getFencedLedgerIds(), getTrimPoints(), entries);
+    if (inventory == null) {
+      List<EntryRange> entries = new ArrayList<>();
+      ledgers.forEach((id, ledger) -> addRanges(id, ledger.getReadableEntryIds(), entries));
+      inventory = new Inventory(getFencedLedgerIds(), getTrimPoints(), List.copyOf(entries));
+    }
+    return inventory;
   }
 
   /** Returns the parts of {@code range} that are neither readable nor trimmed. */
   synchronized List<EntryRange> findMissing(EntryRange range) {
     long ledgerId = range.ledgerId();
-    if (isTrimmed(new EntryAddress(ledgerId, range.endEntryId() - 1))) {
+    LedgerIndex ledger = ledgersById.get(ledgerId);
+    Range<Long> entryIds = Range.closedOpen(range.firstEntryId(), range.endEntryId());
+    if (isTrimmed(new EntryAddress(ledgerId, range.endEntryId() - 1))
+        || (ledger != null && ledger.getReadableEntryIds().encloses(entryIds))) {
       return List.of();
     }
     RangeSet<Long> missing = TreeRangeSet.create();
-    missing.add(Range.closedOpen(range.firstEntryId(), range.endEntryId()));
+    missing.add(entryIds);
     EntryAddress trimPoint = trimPointByPartition.get(LedgerIds.getPartition(ledgerId));
     if (trimPoint != null && trimPoint.ledgerId() == ledgerId) {
       missing.remove(Range.lessThan(trimPoint.entryId()));
     }
-    LedgerIndex ledger = ledgers.get(ledgerId);
     if (ledger != null) {
       missing.removeAll(ledger.getReadableEntryIds().subRangeSet(missing.span()));
     }
-    return toRanges(ledgerId, missing);
+    List<EntryRange> ranges = new ArrayList<>();
+    addRanges(ledgerId, missing, ranges);
+    return ranges;
   }
 
-  private static List<EntryRange> toRanges(long ledgerId, RangeSet<Long> entryIds) {
-    return entryIds.asRanges().stream()
-        .map(range -> new EntryRange(ledgerId, range.lowerEndpoint(), range.upperEndpoint()))
-        .toList();
+  private static void addRanges(long ledgerId, RangeSet<Long> entryIds, List<EntryRange> ranges) {
+    for (Range<Long> range : entryIds.asRanges()) {
+      ranges.add(new EntryRange(ledgerId, range.lowerEndpoint(), range.upperEndpoint()));
+    }
   }
 }

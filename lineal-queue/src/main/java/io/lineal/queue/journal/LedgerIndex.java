@@ -20,7 +20,11 @@ final class LedgerIndex {
 
   private final IndexPages pages;
   private final NavigableMap<Long, int[]> slotsByGroup = new TreeMap<>();
+
+  /** Lacks the {@link #appendedCount} entries that end at {@link #lastEntryId}. */
   private final RangeSet<Long> readableEntryIds = TreeRangeSet.create();
+
+  private long appendedCount;
   private long lastEntryId = -1;
 
   LedgerIndex(IndexPages pages) {
@@ -28,6 +32,9 @@ final class LedgerIndex {
   }
 
   long getLocation(long entryId) {
+    if (entryId > lastEntryId) {
+      return Locations.ABSENT;
+    }
     int[] slots = slotsByGroup.get(entryId / GROUP_ENTRY_COUNT);
     int slot = slots == null ? NO_SLOT : slots[getPageIndex(entryId)];
     return slot == NO_SLOT
@@ -47,12 +54,14 @@ final class LedgerIndex {
       slots[pageIndex] = pages.allocatePage();
     }
     pages.setLocation(slots[pageIndex], (int) (entryId % PAGE_LENGTH), location);
-    lastEntryId = Math.max(lastEntryId, entryId);
-    if (Locations.isReadable(location)) {
-      readableEntryIds.add(Range.closedOpen(entryId, entryId + 1));
+    if (entryId == lastEntryId + 1 && Locations.isReadable(location)) {
+      appendedCount++;
+    } else if (Locations.isReadable(location)) {
+      getReadableEntryIds().add(Range.closedOpen(entryId, entryId + 1));
     } else {
-      readableEntryIds.remove(Range.closedOpen(entryId, entryId + 1));
+      getReadableEntryIds().remove(Range.closedOpen(entryId, entryId + 1));
     }
+    lastEntryId = Math.max(lastEntryId, entryId);
   }
 
   /** Returns the highest entry ID that is stored, or -1. */
@@ -60,8 +69,12 @@ final class LedgerIndex {
     return lastEntryId;
   }
 
-  /** Returns a live view, made of closed-open ranges. */
+  /** Returns closed-open ranges, which are valid until the next change. */
   RangeSet<Long> getReadableEntryIds() {
+    if (appendedCount > 0) {
+      readableEntryIds.add(Range.closedOpen(lastEntryId + 1 - appendedCount, lastEntryId + 1));
+      appendedCount = 0;
+    }
     return readableEntryIds;
   }
 
@@ -70,7 +83,7 @@ final class LedgerIndex {
    * true if later groups may have more.
    */
   boolean removeFirstBelow(long endEntryId, LongConsumer onRemoved) {
-    readableEntryIds.remove(Range.lessThan(endEntryId));
+    getReadableEntryIds().remove(Range.lessThan(endEntryId));
     if (lastEntryId < endEntryId) {
       lastEntryId = -1;
     }

@@ -46,7 +46,7 @@ public final class FenceCheck {
    */
   public void addWaiter(Runnable onNotFenced) {
     if (!closed) {
-      waiters.add(new Waiter(checker.requestRound(), tick, onNotFenced));
+      waiters.add(new Waiter(checker.requestRound(this), tick, onNotFenced));
     }
   }
 

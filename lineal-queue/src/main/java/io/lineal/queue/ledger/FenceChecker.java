@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +37,9 @@ public final class FenceChecker {
 
   /** A callback may add and remove elements during an iteration. */
   private final List<FenceCheck> checks = new CopyOnWriteArrayList<>();
+
+  /** Has every check with a waiter, so that a round costs nothing for the other ledgers. */
+  private final Set<FenceCheck> awaitingChecks = new LinkedHashSet<>();
 
   private final LongObjectMap<FenceCheck> checksByLedgerId = new LongObjectHashMap<>();
 
@@ -89,11 +93,13 @@ public final class FenceChecker {
   void removeCheck(FenceCheck check) {
     if (checks.remove(check)) {
       checksByLedgerId.remove(check.getLedgerId());
+      awaitingChecks.remove(check);
     }
   }
 
   /** Returns the number of a round that has not been sent yet, and will be. */
-  long requestRound() {
+  long requestRound(FenceCheck check) {
+    awaitingChecks.add(check);
     if (loop.isPaced() || retryTimer == null) {
       queueCycleTask();
     } else if (requestedRound <= lastRound && retryDelay.isTooLongForNewCaller()) {
@@ -134,7 +140,8 @@ public final class FenceChecker {
   }
 
   private void sendRound(boolean asksAllNodes) {
-    if (getAwaitedRound() == Long.MAX_VALUE) {
+    awaitingChecks.removeIf(check -> check.getAwaitedRound() == Long.MAX_VALUE);
+    if (awaitingChecks.isEmpty()) {
       stopAwaitingVotes();
       return;
     }
@@ -142,7 +149,7 @@ public final class FenceChecker {
     for (Voter voter : voters) {
       voter.askedChecks().clear();
     }
-    for (FenceCheck check : checks) {
+    for (FenceCheck check : awaitingChecks) {
       if (check.getAwaitedRound() <= lastRound) {
         addRequests(check, asksAllNodes);
       }
@@ -188,7 +195,7 @@ public final class FenceChecker {
 
   private long getAwaitedRound() {
     long round = Long.MAX_VALUE;
-    for (FenceCheck check : checks) {
+    for (FenceCheck check : awaitingChecks) {
       round = Math.min(round, check.getAwaitedRound());
     }
     return round;

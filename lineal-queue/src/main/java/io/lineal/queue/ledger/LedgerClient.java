@@ -1,12 +1,10 @@
 package io.lineal.queue.ledger;
 
-import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,19 +20,15 @@ import java.util.stream.Collectors;
 /**
  * One thread's links to the queue nodes of a site, and the operations in progress on them. An
  * ensemble is a list of node IDs. Confined to the thread of its {@link Network}, except for {@link
- * #getReachableNodeIds}.
+ * #getReachableNodes}.
  */
 public final class LedgerClient {
   private final Network network;
   private final Supplier<Collection<String>> memberIds;
   private final NodeLinks links;
   private final Map<Long, LedgerOperation> operations = new LinkedHashMap<>();
-  private volatile Set<String> reachableNodeIds = Set.of();
+  private volatile ReachableNodes reachableNodes = ReachableNodes.NONE;
 
-  /** Of the reachable nodes. It is empty while all have space. */
-  private volatile Map<String, QueueSpace> spaceByNodeId = Map.of();
-
-  private volatile Map<String, Long> capacityByNodeId = Map.of();
   private long lastOperationId;
   private boolean closed;
 
@@ -57,38 +51,8 @@ public final class LedgerClient {
     runTick();
   }
 
-  /** Returns the nodes that have proved their identity and have answered in the last 600 ms. */
-  public Set<String> getReachableNodeIds() {
-    return reachableNodeIds;
-  }
-
-  /**
-   * Returns the least space among the reachable majority of {@code ensemble} that has the most. It
-   * counts as available if there is no such majority. Thread-safe.
-   */
-  public QueueSpace getSpace(List<String> ensemble) {
-    Map<String, QueueSpace> spaces = spaceByNodeId;
-    return spaces.isEmpty()
-        ? QueueSpace.AVAILABLE
-        : ensemble.stream()
-            .filter(spaces::containsKey)
-            .map(spaces::get)
-            .sorted()
-            .skip(ensemble.size() / 2)
-            .findFirst()
-            .orElse(QueueSpace.AVAILABLE);
-  }
-
-  /** Like {@link #getSpace}, for the capacity of the journals. Thread-safe. */
-  public long getCapacityBytes(List<String> ensemble) {
-    Map<String, Long> capacities = capacityByNodeId;
-    return ensemble.stream()
-        .filter(capacities::containsKey)
-        .map(capacities::get)
-        .sorted(Comparator.reverseOrder())
-        .skip(ensemble.size() / 2)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  public ReachableNodes getReachableNodes() {
+    return reachableNodes;
   }
 
   /** The caller must be the only writer that {@code ledgerId} ever has. */
@@ -175,21 +139,11 @@ public final class LedgerClient {
   }
 
   private void publishReachableNodes() {
-    reachableNodeIds =
-        links.getAll().stream()
-            .filter(NodeLink::isReachable)
-            .map(NodeLink::getNodeId)
-            .collect(Collectors.toUnmodifiableSet());
-    capacityByNodeId =
-        links.getAll().stream()
-            .filter(NodeLink::isReachable)
-            .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getCapacityBytes));
-    spaceByNodeId =
-        links.getAll().stream().allMatch(link -> link.getSpace() == QueueSpace.AVAILABLE)
-            ? Map.of()
-            : links.getAll().stream()
+    reachableNodes =
+        reachableNodes.withReports(
+            links.getAll().stream()
                 .filter(NodeLink::isReachable)
-                .collect(Collectors.toUnmodifiableMap(NodeLink::getNodeId, NodeLink::getSpace));
+                .collect(Collectors.toMap(NodeLink::getNodeId, NodeLink::getSpaceReport)));
   }
 
   private final class LinkListener implements NodeLink.Listener {

@@ -2,7 +2,6 @@ package io.lineal.queue.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.LedgerMessage.Ping;
 import io.lineal.queue.ledger.LedgerMessage.Reply;
@@ -74,12 +73,8 @@ final class NodeLink implements Network.Listener {
     return isVerified() && silentTicks < UNREACHABLE_TICKS;
   }
 
-  QueueSpace getSpace() {
-    return spaceReport.space();
-  }
-
-  long getCapacityBytes() {
-    return spaceReport.capacityBytes();
+  SpaceReport getSpaceReport() {
+    return spaceReport;
   }
 
   void connect() {

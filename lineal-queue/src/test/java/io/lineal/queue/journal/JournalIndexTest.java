@@ -95,4 +95,51 @@ final class JournalIndexTest {
           .isEqualTo(entryId < 70_001 ? Locations.ABSENT : location);
     }
   }
+
+  private static long countThreadReadBytes() throws IOException {
+    return Long.parseLong(
+        Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst().replace("rchar: ", ""));
+  }
+
+  @Test
+  void appendsToManyLedgersInTurnWithoutReadingPages() throws IOException {
+    int ledgerCount = 1024;
+    addEntries(LedgerIds.of(ledgerCount, 1), 1); // Loads the classes.
+    long initialBytes = countThreadReadBytes();
+
+    for (long entryId = 0; entryId < 100; entryId++) {
+      for (int partition = 0; partition < ledgerCount; partition++) {
+        index.add(
+            new JournalRecord(LedgerIds.of(partition, 1), entryId, ByteBuffer.allocate(0)),
+            computeLocation(entryId));
+      }
+    }
+
+    assertThat(countThreadReadBytes() - initialBytes).isLessThan(ledgerCount * 4096L);
+  }
+
+  @Test
+  void reportsEachChangeInItsInventory() {
+    long ledgerId = LedgerIds.of(0, 1);
+    addEntries(ledgerId, 10);
+    assertThat(index.getInventory().entries()).containsExactly(new EntryRange(ledgerId, 0, 10));
+
+    for (long entryId : new long[] {10, 12, 13}) {
+      index.add(
+          new JournalRecord(ledgerId, entryId, ByteBuffer.allocate(0)), computeLocation(entryId));
+    }
+    assertThat(index.findMissing(new EntryRange(ledgerId, 0, 15)))
+        .containsExactly(new EntryRange(ledgerId, 11, 12), new EntryRange(ledgerId, 14, 15));
+    assertThat(index.getInventory().entries()).hasSize(2);
+
+    long location = computeLocation(13);
+    index.replaceLocation(new EntryAddress(ledgerId, 13), location, Locations.toCorrupt(location));
+    assertThat(index.getInventory().entries()).endsWith(new EntryRange(ledgerId, 12, 13));
+
+    index.trim(new EntryAddress(ledgerId, 4));
+    assertThat(index.getInventory().entries()).startsWith(new EntryRange(ledgerId, 4, 11));
+
+    index.add(JournalRecord.createFence(ledgerId), computeLocation(14));
+    assertThat(index.getInventory().fencedLedgerIds()).containsExactly(ledgerId);
+  }
 }

@@ -118,9 +118,10 @@ final class LedgerScenarioTest implements QuorumWriter.Listener {
     node.running = true;
 
     simulation.runFor(700 * MILLISECOND);
-    assertThat(client.getReachableNodeIds()).containsExactlyInAnyOrder("node-1", "node-2");
+    assertThat(client.getReachableNodes().getNodeIds())
+        .containsExactlyInAnyOrder("node-1", "node-2");
     simulation.runFor(3 * SECOND);
-    assertThat(client.getReachableNodeIds()).hasSize(3);
+    assertThat(client.getReachableNodes().getNodeIds()).hasSize(3);
     simulation.nodes.get(1).crash();
     simulation.runFor(3 * SECOND);
 

@@ -1,4 +1,5 @@
 package io.lineal.server.placement;
+import com.google.common.primitives.ImmutableLongArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class PositionExchangeTest {
-  private static final LogPositions POSITIONS = new LogPositions("own", Map.of(0, 20L, 3, 7L));
+  private static final LogPositions POSITIONS = new LogPositions("own", ImmutableLongArray.of(20, 0, 0, 7));
 
   private final PositionExchange exchange = new PositionExchange(POSITIONS::equals);
 
@@ -26,7 +27,7 @@ final class PositionExchangeTest {
   @Test
   void reportsSilentNodesAndThoseOfAnotherQueueAfterTheTimeout() throws InterruptedException {
     exchange.handlePositions(1, POSITIONS);
-    exchange.handlePositions(2, new LogPositions("other", Map.of()));
+    exchange.handlePositions(2, new LogPositions("other", ImmutableLongArray.of()));
 
     assertThat(exchange.waitForNodes(List.of(1, 2, 3), Duration.ofMillis(1))).containsExactly(2, 3);
   }
