@@ -1,7 +1,7 @@
 package io.lineal.queue;
-import io.lineal.protocol.Slots;
 
 import com.google.common.primitives.ImmutableLongArray;
+import io.lineal.protocol.Slots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

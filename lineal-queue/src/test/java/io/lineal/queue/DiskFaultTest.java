@@ -1,10 +1,10 @@
 package io.lineal.queue;
-import com.google.common.primitives.ImmutableLongArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.LedgerIds;
 import java.io.IOException;
@@ -236,7 +236,8 @@ final class DiskFaultTest {
     rollBackUnobservedEntries();
     QueueClient opener = site.joinClient();
 
-    assertThat(opener.mergeCommittedPositions(new LogPositions("other", ImmutableLongArray.of(30)))).isFalse();
+    assertThat(opener.mergeCommittedPositions(new LogPositions("other", ImmutableLongArray.of(30))))
+        .isFalse();
     assertThat(opener.mergeCommittedPositions(client.getCommittedPositions())).isTrue();
 
     assertOpenIsRefused(opener, /* firstNeededPosition= */ 1);

@@ -14,23 +14,33 @@ final class FillPacer {
   /** Bounds the time for which a journal has only one spare, in case its load rises. */
   private static final long MAX_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(30);
 
+  /** From 8 MB/s on, the zeros cost more than the file system's metadata in each sync. */
+  private static final long MAX_UNFILLED_SEGMENT_NANOS = MILLISECONDS.toNanos(4000);
+
   private static final double FILL_SHARE_OF_SEGMENT_TIME = 0.75;
   private static final int SLOW_DISK_PAUSE_FACTOR = 3;
 
   private boolean hasSegmentStart;
   private long segmentStartNanos;
+  private boolean isJournalBusy;
 
   /** It is 0 until a whole segment has been used, so the first spares are filled at once. */
   private long chunkIntervalNanos;
 
   synchronized void recordSegmentStart(long nowNanos) {
     if (hasSegmentStart) {
+      isJournalBusy = nowNanos - segmentStartNanos < MAX_UNFILLED_SEGMENT_NANOS;
       double fillNanos = FILL_SHARE_OF_SEGMENT_TIME * (nowNanos - segmentStartNanos);
       chunkIntervalNanos =
           Math.min((long) (fillNanos * CHUNK_BYTES / SEGMENT_BYTES), MAX_CHUNK_INTERVAL_NANOS);
     }
     hasSegmentStart = true;
     segmentStartNanos = nowNanos;
+  }
+
+  /** Returns true if the journal writes so fast that a spare should be allocated without a fill. */
+  synchronized boolean shouldSkipFill() {
+    return isJournalBusy;
   }
 
   /** Returns the pause after {@code chunkBytes} whose write took {@code writeNanos}. */

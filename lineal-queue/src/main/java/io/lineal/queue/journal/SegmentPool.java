@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Owns the segment files. Spares are fully written in advance and reused, so that a journal write
- * allocates no block and its fdatasync does not wait for the file system's own journal.
+ * allocates no block and its fdatasync does not wait for the file system's own journal. A busy
+ * journal's new spares are only allocated, because the zeros would double its writes.
  */
 final class SegmentPool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
@@ -220,7 +221,9 @@ final class SegmentPool implements Closeable {
       // A failed attempt must not keep the disk's last blocks.
       channel.truncate(0);
       checkFreeSpace();
-      fillWithZeros(channel);
+      if (!pacer.shouldSkipFill() || !Preallocation.tryAllocate(temporary, SEGMENT_BYTES)) {
+        fillWithZeros(channel);
+      }
 
       channel.write(SegmentFormat.encodeHeader(Header.SPARE, System.currentTimeMillis()), 0);
     }

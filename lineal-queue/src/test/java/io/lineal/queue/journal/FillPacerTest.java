@@ -40,4 +40,16 @@ final class FillPacerTest {
 
     assertThat(computeFillNanos(writeNanos)).isEqualTo(4 * CHUNK_COUNT * writeNanos);
   }
+
+  @Test
+  void skipsTheFillOnlyWhileSegmentsAreUsedQuickly() {
+    pacer.recordSegmentStart(0);
+    assertThat(pacer.shouldSkipFill()).isFalse();
+
+    pacer.recordSegmentStart(SECONDS.toNanos(3));
+    assertThat(pacer.shouldSkipFill()).isTrue();
+
+    pacer.recordSegmentStart(SECONDS.toNanos(13));
+    assertThat(pacer.shouldSkipFill()).isFalse();
+  }
 }

@@ -1,18 +1,18 @@
 package io.lineal.server.placement;
-import com.google.common.primitives.ImmutableLongArray;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.lineal.queue.LogPositions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class PositionExchangeTest {
-  private static final LogPositions POSITIONS = new LogPositions("own", ImmutableLongArray.of(20, 0, 0, 7));
+  private static final LogPositions POSITIONS =
+      new LogPositions("own", ImmutableLongArray.of(20, 0, 0, 7));
 
   private final PositionExchange exchange = new PositionExchange(POSITIONS::equals);
 
