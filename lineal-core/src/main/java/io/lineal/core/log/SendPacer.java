@@ -1,6 +1,8 @@
 package io.lineal.core.log;
 
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.Transport;
+import java.util.concurrent.Executor;
 
 /**
  * X6: splits the sending of a backlog into short tasks. Filling a whole window at once would keep
@@ -9,25 +11,36 @@ import io.lineal.core.spi.Scheduler;
 public final class SendPacer {
   private static final int QUANTUM_BYTES = 256 << 10;
 
-  private final Scheduler scheduler;
+  private final Executor executor;
+  private final int maxQuantumBytes;
   private final Runnable resume;
   private long quantumBytes;
 
   /** Creates a pacer that runs {@code resume} in a later task whenever a quantum is used up. */
   public SendPacer(Scheduler scheduler, Runnable resume) {
-    this.scheduler = scheduler;
+    this(scheduler, QUANTUM_BYTES, resume);
+  }
+
+  private SendPacer(Executor executor, int maxQuantumBytes, Runnable resume) {
+    this.executor = executor;
+    this.maxQuantumBytes = maxQuantumBytes;
     this.resume = resume;
   }
 
+  /** X7: creates a pacer whose next quantum waits until the thread has spare time. */
+  public static SendPacer forCatchUp(Scheduler scheduler, Runnable resume) {
+    return new SendPacer(scheduler::executeInBackground, Transport.CATCH_UP_MESSAGE_BYTES, resume);
+  }
+
   public boolean isOpen() {
-    return quantumBytes < QUANTUM_BYTES;
+    return quantumBytes < maxQuantumBytes;
   }
 
   /** Counts a message, which the caller may send only if {@link #isOpen}. */
   public void add(int byteCount) {
     quantumBytes += byteCount;
     if (!isOpen()) {
-      scheduler.execute(this::startQuantum);
+      executor.execute(this::startQuantum);
     }
   }
 

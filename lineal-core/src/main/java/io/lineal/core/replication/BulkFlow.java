@@ -4,7 +4,8 @@ import java.util.function.LongSupplier;
 
 /** O4: fits one direction's batches or pages into a {@link CongestionWindow}. */
 final class BulkFlow {
-  static final int MIN_MESSAGE_BYTES = 2 << 10;
+  /** Smaller messages are mostly overhead, so they are only for a window below two of these. */
+  static final int SMALL_MESSAGE_BYTES = 2 << 10;
 
   private static final int MESSAGES_PER_WINDOW = 4;
 
@@ -20,7 +21,9 @@ final class BulkFlow {
 
   /** Returns the size at which a message should end. */
   int getMessageBytes() {
-    return (int) Math.max(window.getBytes() / MESSAGES_PER_WINDOW, MIN_MESSAGE_BYTES);
+    long windowBytes = window.getBytes();
+    return (int)
+        Math.max(windowBytes / MESSAGES_PER_WINDOW, Math.min(windowBytes / 2, SMALL_MESSAGE_BYTES));
   }
 
   /** Returns true if a message like the last one may join {@code inFlightBytes}. */

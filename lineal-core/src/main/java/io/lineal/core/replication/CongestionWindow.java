@@ -28,7 +28,8 @@ final class CongestionWindow {
   private static final long MAX_DRAIN_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NO_SAMPLE = Long.MAX_VALUE;
 
-  // These two are for all partitions together, which usually share the link.
+  // These two are for all partitions together, which usually share the link. A floor for each
+  // partition would let hundreds of them overload it (journal/replay-and-credits.md).
   private static final int INITIAL_LINK_BYTES = 512 << 10;
   private static final int MIN_LINK_BYTES = 32 << 10;
 
@@ -71,8 +72,8 @@ final class CongestionWindow {
 
   CongestionWindow(LongSupplier clockNanos, int partitionCount) {
     this.clockNanos = clockNanos;
-    this.minBytes = Math.max(MIN_LINK_BYTES / partitionCount, BulkFlow.MIN_MESSAGE_BYTES);
-    this.initialBytes = Math.max(INITIAL_LINK_BYTES / partitionCount, minBytes);
+    this.minBytes = MIN_LINK_BYTES / partitionCount;
+    this.initialBytes = Math.max(INITIAL_LINK_BYTES / partitionCount, BulkFlow.SMALL_MESSAGE_BYTES);
     reset();
     windowBytes = initialBytes; // A new leader usually continues live streams.
   }

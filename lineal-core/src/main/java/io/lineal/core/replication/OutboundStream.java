@@ -39,6 +39,7 @@ final class OutboundStream {
   private final SendWindow inFlight = new SendWindow(Long.MAX_VALUE);
 
   private final SendPacer pacer;
+  private final SendPacer replayPacer;
   private final LiveTrafficQuota liveQuota;
 
   /** The rest of a run that was too large for one batch. */
@@ -48,11 +49,6 @@ final class OutboundStream {
   private long acknowledgedSequence;
   private long progressNanos;
   private boolean backlogged;
-
-  /** X7: what the current background turn may still send of a replay. */
-  private int turnBytes;
-
-  private boolean turnScheduled;
   private boolean closed;
 
   OutboundStream(ReplicaView replica, ReplayBuffer replay, RemoteSite subscriber, int origin) {
@@ -65,6 +61,7 @@ final class OutboundStream {
     long creditBytes = getCreditBytes(replica);
     this.window = new SendWindow(creditBytes);
     this.pacer = new SendPacer(runtime.scheduler(), this::sendMutations);
+    this.replayPacer = SendPacer.forCatchUp(runtime.scheduler(), this::sendMutations);
     this.liveQuota = new LiveTrafficQuota(runtime);
     this.subscriberEpoch = subscriber.getEpoch();
     this.subscriptionId = subscriber.getStatus().subscriptionIds().get(origin);
@@ -162,24 +159,16 @@ final class OutboundStream {
   /** X7: a replay from the queue is catch-up work, except for its live quota. */
   private boolean sendFromReplay() {
     boolean isLive = nextSequence <= liveQuota.getLastLiveSequence();
-    if (!isLive && turnBytes <= 0) {
-      if (!turnScheduled) {
-        turnScheduled = true;
-        runtime.scheduler().executeInBackground(this::runTurn);
-      }
+    if (!isLive && !replayPacer.isOpen()) {
       return false;
     }
     LogReplay.Run run = replay.takeRun();
     replay.requestRead();
-    turnBytes -= isLive ? 0 : run.mutations().length;
+    if (!isLive) {
+      replayPacer.add(run.mutations().length);
+    }
     sendRun(run.endSequence(), ChangeRun.of(run.mutations()));
     return true;
-  }
-
-  private void runTurn() {
-    turnScheduled = false;
-    turnBytes = Transport.CATCH_UP_MESSAGE_BYTES;
-    sendMutations();
   }
 
   private boolean isWindowOpen() {

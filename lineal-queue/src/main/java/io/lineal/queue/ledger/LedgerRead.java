@@ -11,6 +11,11 @@ import java.util.List;
 final class LedgerRead extends Query<List<StoredEntry>> {
   private static final Duration NEXT_MEMBER_DELAY = Duration.ofMillis(15);
 
+  /** A member reads each entry from its disk, so a long read is not slow after 15 ms. */
+  private static final Duration DELAY_PER_ENTRY = Duration.ofNanos(200_000);
+
+  private static final int MAX_DELAYING_ENTRY_COUNT = 512;
+
   private final Read request;
   private final Network network;
   private final MemberSet inFlight = new MemberSet();
@@ -31,7 +36,10 @@ final class LedgerRead extends Query<List<StoredEntry>> {
       int member = Math.floorMod(context.id() + offset, getMemberCount());
       if (!inFlight.contains(member) && !failed.contains(member) && trySend(member, request)) {
         inFlight.add(member);
-        network.schedule(NEXT_MEMBER_DELAY, this::askNextMember);
+        int entryCount = Math.min(request.maxCount(), MAX_DELAYING_ENTRY_COUNT);
+        network.schedule(
+            NEXT_MEMBER_DELAY.plus(DELAY_PER_ENTRY.multipliedBy(entryCount - 1L)),
+            this::askNextMember);
         return;
       }
     }
