@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * hundreds of partitions would make them all time out (journal/replay-and-credits.md).
  */
 final class ReadPermits {
-  static final int PERMIT_COUNT = 4;
+  static final int PERMIT_COUNT = 16;
 
   /** A replica that has stopped runs no callback, and so never releases its permit. */
   static final long LEASE_NANOS = Duration.ofSeconds(3).toNanos();
