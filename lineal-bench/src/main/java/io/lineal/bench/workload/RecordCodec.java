@@ -33,6 +33,9 @@ public final class RecordCodec {
   /** The result of {@link #decodeRecord} for a record that this codec did not write. */
   public static final int CORRUPT = -1;
 
+  /** The write ID of every field of a loaded record, whose bytes can thus be computed again. */
+  public static final int LOAD_WRITE_ID = 1;
+
   static final int FORMAT_VERSION = 1;
   static final int MIN_VALUE_BYTES = 16;
 
