@@ -271,7 +271,8 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
         environment.diagnostics(),
         environment.events(),
         config.partitionCount(),
-        new PresenceReader(this)::readPresence);
+        new PresenceReader(this)::readPresence,
+        this::findReplica);
   }
 
   @Override

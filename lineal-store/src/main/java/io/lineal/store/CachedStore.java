@@ -317,6 +317,12 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public RecordPass startPass(int firstSlot) {
+    checkOpen();
+    return new RecordPass(this, log, firstSlot);
+  }
+
+  @Override
   public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
     checkOpen();
     List<ScanPage.Entry> entries = new ArrayList<>();

@@ -11,6 +11,9 @@ public interface PartitionStore extends RecordStore, AutoCloseable {
 
   StoreStatistics getStatistics();
 
+  /** Starts to read every record once. The caller closes the result. */
+  RecordPass startPass(int firstSlot);
+
   /**
    * Discards unflushed changes and pending callbacks, frees the cache, and closes the files in the
    * background. It does not block.

@@ -14,8 +14,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -85,6 +87,28 @@ class ScanReadsTest {
             random
                 .ints(100, 0, KEY_COUNT)
                 .forEach(index -> putRecord(index, random.nextInt(2, 1000))));
+  }
+
+  @Test
+  void passReadsEachKeyOnceWhileWritesAndTheCleanerMoveRecords() {
+    Random random = new Random(1);
+    List<Key> keys = new ArrayList<>();
+    try (RecordPass pass = ((PartitionStore) store.store()).startPass(0)) {
+      while (!pass.isFinished()) {
+        CompletableFuture<List<ScanPage.Entry>> page = new CompletableFuture<>();
+        pass.readPage(PAGE_BYTES, page::complete);
+        fixture.runUntil(page::isDone);
+        for (ScanPage.Entry entry : page.join()) {
+          assertThat(entry.record()).isEqualTo(expected.get(entry.key()));
+          keys.add(entry.key());
+        }
+        random.ints(100, 0, KEY_COUNT).forEach(index -> putRecord(index, random.nextInt(2, 1000)));
+      }
+      assertThat(pass.getMovedKeyCount()).isPositive();
+    }
+
+    assertThat(keys).hasSize(KEY_COUNT);
+    assertThat(Set.copyOf(keys).equals(expected.keySet())).isTrue();
   }
 
   @Test

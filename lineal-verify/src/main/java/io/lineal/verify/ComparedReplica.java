@@ -4,6 +4,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.status.DigestProgress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,4 +28,7 @@ public interface ComparedReplica {
   CompletableFuture<ScanPage> scanDigests(ScanPosition position);
 
   CompletableFuture<RecordDigest> fetchDigest(Key key);
+
+  /** Starts or continues the computation {@code id} of the replica's slot digests. */
+  CompletableFuture<DigestProgress> continueSlotDigests(String id, String prefix, int maxKeyCount);
 }

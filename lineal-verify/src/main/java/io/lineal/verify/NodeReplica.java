@@ -3,7 +3,9 @@ package io.lineal.verify;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.client.Admin;
+import io.lineal.client.LinealException;
 import io.lineal.client.RecordPage;
+import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
@@ -11,13 +13,18 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.lineal.status.DigestProgress;
 import io.lineal.status.NodeStatus;
+import io.lineal.status.StatusJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One storage node's replica of one partition, reached through a client of its site. */
 public record NodeReplica(Admin admin, int node, int partition) implements ComparedReplica {
@@ -88,16 +95,65 @@ public record NodeReplica(Admin admin, int node, int partition) implements Compa
             });
   }
 
+  @Override
+  public CompletableFuture<DigestProgress> continueSlotDigests(
+      String id, String prefix, int maxKeyCount) {
+    List<String> words =
+        List.of(
+            DigestProgress.COMMAND,
+            Integer.toString(partition),
+            id,
+            prefix,
+            Integer.toString(maxKeyCount));
+    return sendWithRetries(() -> admin.runCommandAsync(node, words))
+        .thenApplyAsync(NodeReplica::parseDigestProgress);
+  }
+
   /** Passes every record, tombstones included, to {@code consumer} on the calling thread. */
   public void scanRecords(Consumer<VersionedRecord> consumer) {
-    int firstSlot = Slots.getFirstSlot(partition, admin.getPartitionCount());
-    CompletableFuture<RecordPage> nextPage = fetchPage(ScanPosition.atSlot(firstSlot));
+    BitSet slots = new BitSet();
+    slots.set(0, Slots.COUNT);
+    scanRecords(slots, consumer);
+  }
+
+  /** Passes the records of {@code slots}, tombstones included, on the calling thread. */
+  public void scanRecords(BitSet slots, Consumer<VersionedRecord> consumer) {
+    int partitionCount = admin.getPartitionCount();
+    BitSet ownSlots = slots.get(0, Slots.getFirstSlot(partition + 1, partitionCount));
+    ScanPosition position =
+        skipToSlots(ScanPosition.atSlot(Slots.getFirstSlot(partition, partitionCount)), ownSlots);
+    CompletableFuture<RecordPage> nextPage = position == null ? null : fetchPage(position);
     while (nextPage != null) {
       RecordPage page = nextPage.join();
-      ScanPosition position = page.next();
+      position = skipToSlots(page.next(), ownSlots);
       nextPage = position == null ? null : fetchPage(position);
-      page.records().forEach(consumer);
+      page.records().stream()
+          .filter(record -> slots.get(record.getKey().getSlot()))
+          .forEach(consumer);
     }
+  }
+
+  /** Returns the first position from {@code position} on that is in {@code slots}, or null. */
+  static @Nullable ScanPosition skipToSlots(@Nullable ScanPosition position, BitSet slots) {
+    if (position == null || slots.get(position.slot())) {
+      return position;
+    }
+    int slot = slots.nextSetBit(position.slot());
+    return slot < 0 ? null : ScanPosition.atSlot(slot);
+  }
+
+  private static DigestProgress parseDigestProgress(String json) {
+    try {
+      return StatusJson.parse(json, DigestProgress.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns true if repeating the request cannot help. */
+  private static boolean isInvalid(Throwable failure) {
+    return LinealException.unwrap(failure) instanceof RefusedException refusal
+        && refusal.getStatus() == Status.INVALID;
   }
 
   /** The server limits a page's bytes. A limit on its records would only discard some of them. */
@@ -118,13 +174,23 @@ public record NodeReplica(Admin admin, int node, int partition) implements Compa
     }
   }
 
+  private <T> CompletableFuture<T> repeatAfterDelay(
+      Supplier<CompletableFuture<T>> request, Throwable failure) {
+    return CompletableFuture.supplyAsync(
+            this::isReadable, CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS))
+        .thenCompose(
+            readable -> readable ? request.get() : CompletableFuture.failedFuture(failure));
+  }
+
   private <T> CompletableFuture<T> sendWithRetries(Supplier<CompletableFuture<T>> request) {
     CompletableFuture<T> result = request.get();
     for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       result =
-          result.exceptionallyComposeAsync(
-              failure -> isReadable() ? request.get() : CompletableFuture.failedFuture(failure),
-              CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS));
+          result.exceptionallyCompose(
+              failure ->
+                  isInvalid(failure)
+                      ? CompletableFuture.failedFuture(failure)
+                      : repeatAfterDelay(request, failure));
     }
     return result;
   }

@@ -1,6 +1,7 @@
 package io.lineal.verify;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +15,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Compares the replicas of one partition while they are written, by merging their scans. It needs
- * no snapshot and no bound on lag: see {@link ReplicaDigest#conflictsWith}.
+ * Compares the replicas of one partition while they are written, by merging their scans of the
+ * slots whose digests differ. It needs no snapshot and no bound on lag: see {@link
+ * ReplicaDigest#conflictsWith}.
  */
 final class PartitionVerifier {
   private static final int KEYS_PER_THROTTLE_WAIT = 256;
@@ -24,6 +26,7 @@ final class PartitionVerifier {
   private static final Duration RECHECK_DELAY = Duration.ofMillis(100);
 
   private final int partition;
+  private final int partitionCount;
   private final List<ReplicaReader> readers;
   private final Throttle throttle;
   private final List<Difference> differences = new ArrayList<>();
@@ -35,13 +38,27 @@ final class PartitionVerifier {
   private long unattributedKeyCount;
 
   PartitionVerifier(
-      int partition, int firstSlot, List<? extends ComparedReplica> replicas, Throttle throttle) {
+      int partition,
+      int partitionCount,
+      List<? extends ComparedReplica> replicas,
+      Throttle throttle) {
     this.partition = partition;
-    this.readers = replicas.stream().map(replica -> new ReplicaReader(replica, firstSlot)).toList();
+    this.partitionCount = partitionCount;
+    this.readers = replicas.stream().map(ReplicaReader::new).toList();
     this.throttle = throttle;
   }
 
   PartitionReport compareReplicas() throws InterruptedException {
+    SlotComparison slots =
+        SlotComparison.compareSlots(
+            readers.stream()
+                .filter(reader -> reader.getFailure() == null)
+                .map(ReplicaReader::getReplica)
+                .toList(),
+            Slots.getFirstSlot(partition, partitionCount),
+            Slots.getFirstSlot(partition + 1, partitionCount),
+            throttle);
+    readers.forEach(reader -> reader.startScan(slots.remainingSlots()));
     for (Optional<Key> key = findNextKey(); key.isPresent(); key = findNextKey()) {
       if (keyCount++ % KEYS_PER_THROTTLE_WAIT == 0) {
         throttle.waitForKeys(KEYS_PER_THROTTLE_WAIT);
@@ -52,6 +69,7 @@ final class PartitionVerifier {
       }
     }
     recheckKeys();
+    keyCount += slots.equalKeyCount();
     return createReport();
   }
 

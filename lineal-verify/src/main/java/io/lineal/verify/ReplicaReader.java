@@ -6,6 +6,7 @@ import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ final class ReplicaReader {
   private final ComparedReplica replica;
   private final Queue<ScanPage.Entry> entries = new ArrayDeque<>();
   private List<Long> cursor = List.of();
+  private BitSet slots = new BitSet();
   private int siteCount;
   private List<Long> purgeHorizon = List.of();
 
@@ -31,15 +33,20 @@ final class ReplicaReader {
   private @Nullable String failure;
 
   /** The cursor is read before any page, so every page includes what it covers. */
-  ReplicaReader(ComparedReplica replica, int firstSlot) {
+  ReplicaReader(ComparedReplica replica) {
     this.replica = replica;
     waitForResult(replica.fetchProgress())
         .ifPresent(
             progress -> {
               cursor = progress.cursor();
               siteCount = cursor.size();
-              nextPage = replica.scanDigests(ScanPosition.atSlot(firstSlot));
             });
+  }
+
+  /** Starts to read the keys of {@code selectedSlots}, which are all in the replica's partition. */
+  void startScan(BitSet selectedSlots) {
+    slots = selectedSlots;
+    fetchPage(failure == null ? ScanPosition.atSlot(0) : null);
   }
 
   ComparedReplica getReplica() {
@@ -84,10 +91,14 @@ final class ReplicaReader {
     };
   }
 
-  private void addPage(ScanPage page) {
-    ScanPosition next = page.next();
+  private void fetchPage(@Nullable ScanPosition position) {
+    ScanPosition next = NodeReplica.skipToSlots(position, slots);
     nextPage = next == null ? null : replica.scanDigests(next);
-    entries.addAll(page.entries());
+  }
+
+  private void addPage(ScanPage page) {
+    fetchPage(page.next());
+    page.entries().stream().filter(entry -> slots.get(entry.key().getSlot())).forEach(entries::add);
     isHorizonCurrent = false;
   }
 

@@ -4,6 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Limits the keys that all threads together compare per second. Idle time earns no credit. */
 public final class Throttle {
+  private static final double STEPS_PER_SECOND = 16;
+
   private final double nanosPerKey;
   private long nextNanos = System.nanoTime();
 
@@ -13,6 +15,11 @@ public final class Throttle {
 
   public static Throttle createUnlimited() {
     return new Throttle(Double.POSITIVE_INFINITY);
+  }
+
+  /** Returns how many keys a replica may read at once: those of a sixteenth of a second. */
+  int getKeysPerStep() {
+    return Math.max(1, (int) (TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND / nanosPerKey));
   }
 
   void waitForKeys(int keyCount) throws InterruptedException {

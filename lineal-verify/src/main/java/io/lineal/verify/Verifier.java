@@ -1,7 +1,6 @@
 package io.lineal.verify;
 
 import io.lineal.client.Admin;
-import io.lineal.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,10 +22,7 @@ public record Verifier(List<Admin> sites, Throttle throttle) {
 
   public PartitionReport verifyPartition(int partition) throws InterruptedException {
     return new PartitionVerifier(
-            partition,
-            Slots.getFirstSlot(partition, getPartitionCount()),
-            NodeReplica.listReplicas(sites, partition),
-            throttle)
+            partition, getPartitionCount(), NodeReplica.listReplicas(sites, partition), throttle)
         .compareReplicas();
   }
 

@@ -7,6 +7,9 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.SlotDigests;
+import io.lineal.protocol.Slots;
+import io.lineal.status.DigestProgress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,6 +27,8 @@ final class InMemoryReplica implements ComparedReplica {
   private final Queue<Mutation> backlog;
   private final String name;
   private final int site;
+  boolean supportsSlotDigests;
+  int scanCount;
   long cursor;
   long purgeHorizon;
   int mutationsPerRequest;
@@ -60,12 +65,10 @@ final class InMemoryReplica implements ComparedReplica {
 
   @Override
   public CompletableFuture<ScanPage> scanDigests(ScanPosition position) {
-    NavigableMap<Key, RecordDigest> remaining =
-        position.afterKey().length == 0
-            ? records
-            : records.tailMap(Key.wrap(position.afterKey()), false);
+    scanCount++;
     List<ScanPage.Entry> entries =
-        remaining.entrySet().stream()
+        records.entrySet().stream()
+            .filter(entry -> !position.hasPassed(entry.getKey()))
             .limit(PAGE_SIZE)
             .map(entry -> new ScanPage.Entry(entry.getKey(), entry.getValue().encode()))
             .toList();
@@ -77,6 +80,17 @@ final class InMemoryReplica implements ComparedReplica {
   @Override
   public CompletableFuture<RecordDigest> fetchDigest(Key key) {
     return answerRequest(records.getOrDefault(key, RecordDigest.ABSENT));
+  }
+
+  @Override
+  public CompletableFuture<DigestProgress> continueSlotDigests(
+      String id, String prefix, int maxKeyCount) {
+    if (!supportsSlotDigests) {
+      return failedFuture(new IllegalArgumentException("unknown command"));
+    }
+    SlotDigests digests = SlotDigests.createEmpty(0, Slots.COUNT);
+    records.forEach((key, digest) -> digests.addRecord(key, digest.encode(), new byte[0]));
+    return answerRequest(new DigestProgress(records.size(), 0, digests));
   }
 
   private <T> CompletableFuture<T> answerRequest(T result) {

@@ -56,6 +56,32 @@ final class PartitionVerifierTest {
     assertThat(compareReplicas(lagging).hasPassed()).isTrue();
   }
 
+  @Test
+  void equalSlotDigestsNeedNoScan() throws InterruptedException {
+    applyLog();
+    replicas.forEach(replica -> replica.supportsSlotDigests = true);
+
+    PartitionReport report = compareReplicas(replicas);
+
+    assertThat(report.hasPassed()).isTrue();
+    assertThat(report.keyCount()).isEqualTo(KEY_COUNT);
+    assertThat(replicas).allMatch(replica -> replica.scanCount == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWrongCopies")
+  void scansOnlyTheSlotOfAWrongCopy(RecordDigest wrongCopy) throws InterruptedException {
+    applyLog();
+    replicas.forEach(replica -> replica.supportsSlotDigests = true);
+    replicas.get(2).records.put(KEY, wrongCopy);
+
+    PartitionReport report = compareReplicas(replicas);
+
+    assertThat(report.keyCount()).isEqualTo(KEY_COUNT);
+    assertThat(report.differences()).map(Difference::key).containsExactly("key-7");
+    assertThat(replicas).allMatch(replica -> replica.scanCount == 1);
+  }
+
   static Stream<RecordDigest> listWrongCopies() {
     RecordDigest previousVersion = LOG.get(KEY_COUNT + 7).digest();
     RecordDigest alteredVersion = new RecordDigest(99, 0, ALTERED.sequence(), -1, false);
@@ -199,7 +225,7 @@ final class PartitionVerifierTest {
 
   private static PartitionReport compareReplicas(List<InMemoryReplica> replicas)
       throws InterruptedException {
-    return new PartitionVerifier(0, 0, replicas, Throttle.createUnlimited()).compareReplicas();
+    return new PartitionVerifier(0, 1, replicas, Throttle.createUnlimited()).compareReplicas();
   }
 
   private static Key createKey(int index) {

@@ -1,29 +1,49 @@
 package io.lineal.server.diagnosis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.config.Units;
 import io.lineal.frontend.diagnosis.KeyFilter;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.Slots;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
+import io.lineal.server.replica.DigestComputations;
+import io.lineal.server.replica.ReplicaRunner;
+import io.lineal.status.DigestProgress;
 import io.lineal.status.MonitoringStatus.Verification;
 import io.lineal.status.StatusJson;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that need the read right. See docs/wire-protocol.md. */
 public record DiagnosisCommands(
     RequestDiagnostics diagnostics,
     MonitoringEvents events,
     int partitionCount,
-    Function<Key, CompletableFuture<Boolean>> presenceReader) {
+    Function<Key, CompletableFuture<Boolean>> presenceReader,
+    IntFunction<@Nullable ReplicaRunner> replicaOfSlot) {
+  private static final int MAX_DIGEST_ID_LENGTH = 64;
   private static final String LIST_HOT_KEYS = "list-hot-keys";
   private static final String LIST_SLOW_REQUESTS = "list-slow-requests";
   private static final Map<String, Integer> ARGUMENT_COUNTS =
-      Map.of(LIST_HOT_KEYS, 1, LIST_SLOW_REQUESTS, 2, "report-verification", 4);
+      Map.of(
+          LIST_HOT_KEYS,
+          1,
+          LIST_SLOW_REQUESTS,
+          2,
+          "report-verification",
+          4,
+          DigestProgress.COMMAND,
+          4);
 
   public static boolean isCommand(List<String> words) {
     return !words.isEmpty() && ARGUMENT_COUNTS.containsKey(words.getFirst());
@@ -46,19 +66,45 @@ public record DiagnosisCommands(
                       parseLimit(words),
                       Units.parseInteger(words.get(2)))
                   .join();
+          case DigestProgress.COMMAND -> continueSlotDigests(words, policy);
           default -> reportVerification(words, policy);
         });
+  }
+
+  private DigestProgress continueSlotDigests(List<String> words, AccessPolicy policy) {
+    policy.checkDigests();
+    int partition = parsePartition(words);
+    Limits.checkRange("the length of the ID", words.get(2).length(), 1, MAX_DIGEST_ID_LENGTH);
+    int maxKeyCount = Units.parseInteger(words.get(4));
+    Limits.checkRange("the key count", maxKeyCount, 1, Integer.MAX_VALUE);
+    ReplicaRunner replica = replicaOfSlot.apply(Slots.getFirstSlot(partition, partitionCount));
+    if (replica == null) {
+      throw new IllegalArgumentException("the node runs no replica of partition " + partition);
+    }
+    try {
+      return replica
+          .submitDigestStep(
+              new DigestComputations.Step(words.get(2), words.get(3).getBytes(UTF_8), maxKeyCount))
+          .orTimeout(Limits.DEFAULT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IllegalArgumentException refusal ? refusal : e;
+    }
+  }
+
+  private int parsePartition(List<String> words) {
+    int partition = Units.parseInteger(words.get(1));
+    Limits.checkRange("the partition", partition, 0, partitionCount - 1);
+    return partition;
   }
 
   private Verification reportVerification(List<String> words, AccessPolicy policy) {
     policy.checkDigests();
     // The node cannot check the result, and a false one would hide replicas that differ.
     policy.checkAdminCommand(words);
-    int partition = Units.parseInteger(words.get(1));
-    Limits.checkRange("the partition", partition, 0, partitionCount - 1);
     Verification result =
         new Verification(
-            partition,
+            parsePartition(words),
             System.currentTimeMillis(),
             Long.parseUnsignedLong(words.get(2)),
             Units.parseBoolean(words.get(3)),

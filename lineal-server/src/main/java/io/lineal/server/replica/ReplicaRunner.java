@@ -6,6 +6,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.HotKeySampler;
@@ -22,6 +23,7 @@ import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.server.net.Shard;
 import io.lineal.server.placement.ReplicaState;
+import io.lineal.status.DigestProgress;
 import io.lineal.status.ReplicaReport;
 import io.lineal.store.PartitionStore;
 import java.io.IOException;
@@ -74,6 +76,7 @@ public final class ReplicaRunner {
   private final LatencySampler sampler;
   private final HotKeySampler hotKeySampler;
   private final Replica replica;
+  private final DigestComputations digests;
   private long reportedFailoverCount;
   private volatile FormatLevel formatLevel = FormatLevel.PREVIOUS;
 
@@ -98,6 +101,13 @@ public final class ReplicaRunner {
       throw new IOException("cannot load the checkpoint: " + e.getCause(), e);
     }
     this.requestHandler = replica::handleRequest;
+    this.digests =
+        new DigestComputations(
+            replica,
+            store,
+            scheduler,
+            SlotRange.ofPartition(partition, environment.config().partitionCount()),
+            this::getMaxPageBytes);
   }
 
   private Replica createReplica() {
@@ -215,12 +225,25 @@ public final class ReplicaRunner {
         : ReplyFrame.createRefusal(requestId, status);
   }
 
+  /** May be called on any thread. The result never completes if the replica stops. */
+  public CompletableFuture<DigestProgress> submitDigestStep(DigestComputations.Step step) {
+    if (formatLevel.isBelow(FormatLevel.CURRENT)) {
+      throw new IllegalArgumentException("slot digests need the current format level");
+    }
+    CompletableFuture<DigestProgress> result = new CompletableFuture<>();
+    scheduler.execute(() -> digests.runStep(step, result));
+    return result;
+  }
+
+  private int getMaxPageBytes() {
+    return shard.isPaced() ? MAX_BUSY_SCAN_PAGE_BYTES : MAX_SCAN_PAGE_BYTES;
+  }
+
   private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
     Status status =
         replica.handleScan(
             scan.from(),
-            Math.min(
-                scan.maxBytes(), shard.isPaced() ? MAX_BUSY_SCAN_PAGE_BYTES : MAX_SCAN_PAGE_BYTES),
+            Math.min(scan.maxBytes(), getMaxPageBytes()),
             /* hidesExpired= */ !scan.digestsOnly(),
             page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)));
     if (status != Status.OK) {

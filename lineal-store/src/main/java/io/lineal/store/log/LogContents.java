@@ -6,7 +6,9 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.memory.PagePool;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /** Which entries of the log are current: the key index, the deltas, and each segment's counts. */
 final class LogContents {
@@ -18,6 +20,8 @@ final class LogContents {
 
   /** The sum of the stored lengths of records, each time that one got its first delta. */
   long totalOutdatedBytes;
+
+  final List<ObjLongConsumer<Key>> moveListeners = new ArrayList<>();
 
   private final EntryCodec codec = new EntryCodec();
 
@@ -42,6 +46,11 @@ final class LogContents {
     }
     if (previous == null || !previous.isWritten()) {
       return;
+    }
+    for (int number = 0; number < moveListeners.size(); number++) {
+      moveListeners
+          .get(number)
+          .accept(key, segments.getSegment(previous.fileNumber()).getAddress(previous.offset()));
     }
     segments.markDead(previous.fileNumber(), previous.offset(), previous.length());
     long cell = deltas.find(key);

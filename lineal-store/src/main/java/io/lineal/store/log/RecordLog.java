@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,11 @@ public final class RecordLog {
   /** Makes the following lookups of the index entries and deltas of {@code keys} faster. */
   public void prefetch(List<Key> keys) {
     contents.prefetch(keys);
+  }
+
+  /** Each listener receives the key and the address of every entry that is replaced or removed. */
+  public List<ObjLongConsumer<Key>> getMoveListeners() {
+    return contents.moveListeners;
   }
 
   public ExpiryTable getExpiries() {
