@@ -9,20 +9,28 @@ import io.lineal.bench.report.Report.GeneratorUse;
 import io.lineal.bench.report.RunRecord;
 import io.lineal.bench.verify.Audit;
 import io.lineal.bench.verify.ExpectedState;
+import io.lineal.bench.verify.FinalState;
 import io.lineal.bench.verify.InitialScan;
+import io.lineal.bench.verify.StateFile;
 import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
+  /** Requests that are due within one tick share their system calls and packets. */
+  public static final Duration DEFAULT_TICK = Duration.ofNanos(800_000);
+
   /** Rereading one incomplete user costs less than a scan of this many users. */
   private static final int USERS_PER_REREAD = 200;
 
@@ -33,6 +41,8 @@ public final class Benchmark {
   private final int exclusiveConnectionCount;
   private final PrintWriter progress;
   private OptionalLong memoryCapBytes = OptionalLong.empty();
+  private Duration tick = DEFAULT_TICK;
+  private @Nullable Path stateDirectory;
 
   /** What a run measured, and what its checks found. */
   public record Outcome(RunRecord record, GeneratorUse generator, Findings findings) {}
@@ -73,6 +83,31 @@ public final class Benchmark {
     memoryCapBytes = OptionalLong.of(bytes);
   }
 
+  public void setTick(Duration value) {
+    tick = value;
+  }
+
+  /** Saves the records' state there after each run, so that the next one need not scan them. */
+  public void setStateDirectory(Path directory) throws IOException {
+    stateDirectory = Files.createDirectories(directory);
+  }
+
+  public Driver getDriver() {
+    return driver;
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  /** Loads the absent records, and fails unless all are then complete and intact. */
+  public void loadRecords(TrafficListener listener) throws IOException, InterruptedException {
+    Violations violations = prepareStore(1, listener).getViolations();
+    if (violations.getCount() > 0) {
+      throw new IllegalStateException("the store has wrong records: " + violations.getExamples());
+    }
+  }
+
   /** Offers {@code rate} operations per second. */
   public Report run(double rate) throws IOException, InterruptedException {
     return run(rate, new TrafficListener() {});
@@ -88,7 +123,7 @@ public final class Benchmark {
   /** Runs the driver's share of {@code rate} operations per second, without judging the limits. */
   public Outcome measureAndAudit(double rate, TrafficListener listener)
       throws IOException, InterruptedException {
-    ExpectedState state = prepareStore(rate);
+    ExpectedState state = prepareStore(rate, listener);
     long initialFailoverCount = driver.getFailoverCount();
     int initialReplicaCount = countReplicas();
     printProgress(
@@ -104,6 +139,7 @@ public final class Benchmark {
     listener.onEnd();
     long failoverCount = Math.max(0, driver.getFailoverCount() - initialFailoverCount);
 
+    listener.onPhase("converge");
     printProgress("Auditing every replica");
     List<String> failures = new ArrayList<>();
     // A restarted node may still be copying. A timeout here shows in lostReplicaCount.
@@ -115,7 +151,13 @@ public final class Benchmark {
     if (lostReplicaCount > 0) {
       failures.add(lostReplicaCount + " partition replicas stopped and were not audited");
     }
-    Audit.Summary audit = Audit.auditStore(driver, state);
+    listener.onPhase("audit");
+    FinalState finalState = new FinalState(driver, state);
+    Audit.Summary audit = Audit.auditStore(driver, state, finalState);
+    Path statePath = findStatePath(state);
+    if (statePath != null) {
+      finalState.save(statePath);
+    }
     Violations violations = state.getViolations();
     return new Outcome(
         record,
@@ -131,24 +173,28 @@ public final class Benchmark {
   }
 
   /** Returns the state of a store in which every replica has every user's complete record. */
-  private ExpectedState prepareStore(double rate) throws IOException, InterruptedException {
+  private ExpectedState prepareStore(double rate, TrafficListener listener)
+      throws IOException, InterruptedException {
+    listener.onPhase("settle");
     // A write of an earlier, aborted run can still commit until its timeout expires.
     Thread.sleep(driver.getTimeout());
     requireConvergence(driver);
-    printProgress("Scanning for the versions and masters of existing records");
-    KeyOwnership ownership = new KeyOwnership(workload, driver::ownsKey);
+
+    KeyOwnership ownership =
+        new KeyOwnership(workload, driver.getShare(), driver.getPartitionCount());
     ExpectedState state = new ExpectedState(workload, rate, ownership);
-    InitialScan scan = InitialScan.scanStore(driver, state);
+    InitialScan scan = scanStore(state, listener);
     int[] incompleteUsers = scan.getIncompleteUsers();
     if (incompleteUsers.length == 0) {
       return state;
     }
+    listener.onPhase("load");
     loadUsers(state, incompleteUsers);
-    if (incompleteUsers.length <= workload.recordCount() / USERS_PER_REREAD) {
+    if (incompleteUsers.length <= ownership.getOwnUserCount() / USERS_PER_REREAD) {
       scan.readIncompleteUsers();
     } else {
       state = new ExpectedState(workload, rate, ownership);
-      scan = InitialScan.scanStore(driver, state);
+      scan = scanStore(state, listener);
     }
     int absentCount = scan.getIncompleteUsers().length;
     if (absentCount > 0) {
@@ -156,6 +202,23 @@ public final class Benchmark {
           absentCount + " records are absent or incomplete although their load was acknowledged");
     }
     return state;
+  }
+
+  private InitialScan scanStore(ExpectedState state, TrafficListener listener) {
+    listener.onPhase("scan");
+    printProgress("Scanning for the versions and masters of existing records");
+    InitialScan scan = InitialScan.scanStore(driver, state, findStatePath(state));
+    if (scan.getScannedSlotCount() > 0) {
+      printProgress(
+          "Read the records of "
+              + scan.getScannedSlotCount()
+              + " slots that earlier runs had changed");
+    }
+    return scan;
+  }
+
+  private @Nullable Path findStatePath(ExpectedState state) {
+    return stateDirectory == null ? null : StateFile.getPath(stateDirectory, state);
   }
 
   private void loadUsers(ExpectedState state, int[] users)
@@ -179,7 +242,7 @@ public final class Benchmark {
       ExpectedState state, double rate, RunRecord record, TrafficListener listener)
       throws IOException, InterruptedException {
     try (Traffic traffic = new Traffic(driver, state, rate)) {
-      traffic.connectGenerators(exclusiveConnectionCount);
+      traffic.connectGenerators(exclusiveConnectionCount, tick);
       listener.onReady();
       long startNanos = traffic.startSending();
       listener.onStart(startNanos);
@@ -196,7 +259,7 @@ public final class Benchmark {
         .sum();
   }
 
-  private void printProgress(String line) {
+  public void printProgress(String line) {
     progress.println(line);
     progress.flush();
   }

@@ -3,7 +3,6 @@ package io.lineal.bench;
 import io.lineal.bench.driver.Connection;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.verify.ExpectedState;
-import io.lineal.bench.verify.KeyTable;
 import io.lineal.bench.workload.RecordCodec;
 import io.lineal.bench.workload.Workload;
 import io.lineal.client.ConditionFailedException;
@@ -123,10 +122,10 @@ final class Loader implements AutoCloseable {
 
   private CompletableFuture<WriteResult> writeUser(int user) {
     Key key = state.getKeySpace().createKey(user);
-    long version = state.toStoreVersion(user, state.getTable().getInt(user, KeyTable.SEEN_VERSION));
+    long version = state.getSeenStoreVersion(user);
     int home = state.getHomes().getHome(user);
     Write write =
-        Write.replace(codec.encodeFields(user, codec.createWriteId(), allFields))
+        Write.replace(codec.encodeFields(user, RecordCodec.LOAD_WRITE_ID, allFields))
             .ifVersion(version)
             .withMasterSite(driver.toSiteId(home));
     return connections.get(version == 0 ? driver.getInsertSite(key) : home).writeRecord(key, write);

@@ -107,8 +107,8 @@ final class Measurement {
         });
     if (collectedSeconds > workload.warmupSeconds()) {
       record.addSecond(tally);
-      listener.onMeasuredSecond(tally);
     }
+    listener.onSecond(collectedSeconds, tally);
     display.addSecond(
         collectedSeconds, tally, uncollected.remove(), collectedSeconds == totalSeconds);
   }

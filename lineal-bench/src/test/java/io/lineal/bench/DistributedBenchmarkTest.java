@@ -10,6 +10,7 @@ import io.lineal.bench.FakeStore.Bug;
 import io.lineal.bench.distributed.ShareMerger;
 import io.lineal.bench.distributed.ShareResult;
 import io.lineal.bench.distributed.ShareRun;
+import io.lineal.bench.distributed.Timeline;
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.verify.Violations.Kind;
@@ -139,7 +140,8 @@ class DistributedBenchmarkTest {
   private static ShareResult runShare(
       FakeStore store, Workload workload, String runName, int number) throws Exception {
     FakeDriver driver = new FakeDriver(store, new Share(number, SHARE_COUNT));
+    PrintWriter output = new PrintWriter(Writer.nullWriter());
     return ShareRun.runShare(
-        runName, driver, workload, 0, RATE, new PrintWriter(Writer.nullWriter()));
+        runName, new Benchmark(driver, workload, 0, output), RATE, new Timeline(output));
   }
 }

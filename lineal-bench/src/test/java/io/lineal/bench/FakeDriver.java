@@ -1,5 +1,7 @@
 package io.lineal.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.bench.driver.Connection;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.ReplicaScanner;
@@ -13,9 +15,11 @@ import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.SlotDigests;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +40,8 @@ public final class FakeDriver implements Driver {
   private final Share share;
   private final AtomicInteger maxInFlightCount = new AtomicInteger();
   private final AtomicBoolean scanFailure = new AtomicBoolean();
+  private final AtomicInteger scannedRecordCount = new AtomicInteger();
+  private volatile boolean supportsDigests = true;
   private volatile Duration nextStall = Duration.ZERO;
 
   FakeDriver(FakeStore store) {
@@ -63,6 +69,14 @@ public final class FakeDriver implements Driver {
   /** Fails the next scan after it has delivered its records, as a move of the replica can. */
   void failNextScan() {
     scanFailure.set(true);
+  }
+
+  void setSupportsDigests(boolean value) {
+    supportsDigests = value;
+  }
+
+  int getScannedRecordCount() {
+    return scannedRecordCount.get();
   }
 
   /** Returns the most requests that a connection of a group had in flight. */
@@ -121,9 +135,7 @@ public final class FakeDriver implements Driver {
 
   @Override
   public List<ReplicaScanner> getReplicas(int partition) {
-    return List.of(
-        new FakeReplica(store, partition, 0, scanFailure),
-        new FakeReplica(store, partition, 1, scanFailure));
+    return List.of(new FakeReplica(this, partition, 0), new FakeReplica(this, partition, 1));
   }
 
   @Override
@@ -155,7 +167,7 @@ public final class FakeDriver implements Driver {
     }
   }
 
-  private record FakeReplica(FakeStore store, int partition, int index, AtomicBoolean scanFailure)
+  private record FakeReplica(FakeDriver driver, int partition, int index)
       implements ReplicaScanner {
     @Override
     public String getName() {
@@ -163,12 +175,33 @@ public final class FakeDriver implements Driver {
     }
 
     @Override
+    public void scanRecords(BitSet slots, Consumer<VersionedRecord> consumer) {
+      ReplicaScanner.super.scanRecords(
+          slots, consumer.andThen(_ -> driver.scannedRecordCount.incrementAndGet()));
+    }
+
+    @Override
+    public Optional<SlotDigests> computeDigests(String keyPrefix) {
+      if (!driver.supportsDigests) {
+        return Optional.empty();
+      }
+      int firstSlot = Slots.getFirstSlot(partition, PARTITION_COUNT);
+      SlotDigests digests =
+          SlotDigests.createEmpty(
+              firstSlot, Slots.getFirstSlot(partition + 1, PARTITION_COUNT) - firstSlot);
+      scanRecords(
+          record ->
+              digests.addRecord(record.getKey(), record.getEncoding(), keyPrefix.getBytes(UTF_8)));
+      return Optional.of(digests);
+    }
+
+    @Override
     public void scanRecords(Consumer<VersionedRecord> consumer) {
-      store.listRecords(index).stream()
+      driver.store.listRecords(index).stream()
           .filter(
               record -> Slots.getPartition(record.getKey().getSlot(), PARTITION_COUNT) == partition)
           .forEach(consumer);
-      if (scanFailure.getAndSet(false)) {
+      if (driver.scanFailure.getAndSet(false)) {
         throw new RefusedException(Status.NOT_LEADER);
       }
     }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** A linearizable in-memory store with the mastership policy of M5, and one planted bug. */
 final class FakeStore {
@@ -32,6 +33,8 @@ final class FakeStore {
   private int opportunityCount;
   private int loadCount;
   private int anyReadCount;
+  private BiFunction<Key, byte[], byte[]> alteration = (_, record) -> record;
+  private boolean altersAllReplicas;
 
   enum Bug {
     NONE,
@@ -57,6 +60,12 @@ final class FakeStore {
 
   FakeStore(Bug bug) {
     this.bug = bug;
+  }
+
+  /** Changes what scans and digests see, at one replica or at all. */
+  synchronized void alterRecords(boolean atAllReplicas, BiFunction<Key, byte[], byte[]> change) {
+    alteration = change;
+    altersAllReplicas = atAllReplicas;
   }
 
   synchronized int getLoadCount() {
@@ -96,6 +105,9 @@ final class FakeStore {
     }
     if (replica == 1 && bug == Bug.DIVERGED_MASTER) {
       copy.replaceAll((key, record) -> createRecordAtMaster(record, INSERT_SITE));
+    }
+    if (replica == 1 || altersAllReplicas) {
+      copy.replaceAll(alteration);
     }
     return copy.entrySet().stream()
         .map(entry -> new VersionedRecord(entry.getKey(), entry.getValue()))

@@ -6,6 +6,7 @@ import io.lineal.admin.LocalClusterFiles;
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.RateSearch;
 import io.lineal.bench.distributed.ShareRun;
+import io.lineal.bench.distributed.Timeline;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
 import io.lineal.bench.fault.FaultBenchmark;
@@ -26,9 +27,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -52,6 +55,7 @@ import picocli.CommandLine.Spec;
     })
 final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
   private static final int MAX_RATE = 1_000_000_000;
+  private static final Duration MAX_TICK = Duration.ofMillis(5);
   private static final int MAX_CONNECTION_COUNT = 10_000;
 
   @Spec private CommandSpec spec;
@@ -91,6 +95,20 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
           "Fails the run if a storage node, with its page cache, exceeds SIZE, such as 4608MiB.")
   private @Nullable Long memoryCapBytes;
 
+  @Option(
+      names = "--tick",
+      paramLabel = "DURATION",
+      description =
+          "How often a thread sends. A longer tick saves packets, and counts as latency. Default: 800us.")
+  private Duration tick = Benchmark.DEFAULT_TICK;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "D",
+      description =
+          "Keeps the records' state there between runs, so that the next need not scan them.")
+  private @Nullable Path stateDirectory;
+
   @ArgGroup(exclusive = false)
   private @Nullable FaultOptions faultOptions;
 
@@ -111,7 +129,12 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
 
   @Override
   public List<String> getJvmOptions() {
-    return JvmOptions.forGenerator(Machine.detect(), /* isClusterLocal= */ configFile == null);
+    Machine machine = Machine.detect();
+    // The state of the keys is outside the heap.
+    return Stream.concat(
+            JvmOptions.forGenerator(machine, /* isClusterLocal= */ configFile == null).stream(),
+            Stream.of("-XX:MaxDirectMemorySize=" + machine.memoryBytes() / 4 * 3))
+        .toList();
   }
 
   @Override
@@ -128,6 +151,10 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
       throw workloadOptions.createRangeError("--rate", rate, 1, MAX_RATE);
     }
     workloadOptions.checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
+    if (tick.compareTo(MAX_TICK) > 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--tick exceeds the limit of 5ms on the send delay");
+    }
     Workload workload = readWorkload();
     if (shareOptions != null) {
       return runShare(shareOptions, workload);
@@ -159,20 +186,25 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
         : workloadOptions.readWorkload(LocalClusterFiles.readConfig(directory).sites().size());
   }
 
+  private Benchmark createBenchmark(Driver driver, Workload workload) throws IOException {
+    Benchmark benchmark =
+        new Benchmark(driver, workload, connectionCount, spec.commandLine().getErr());
+    benchmark.setTick(tick);
+    if (memoryCapBytes != null) {
+      benchmark.setMemoryCap(memoryCapBytes);
+    }
+    if (stateDirectory != null) {
+      benchmark.setStateDirectory(stateDirectory);
+    }
+    return benchmark;
+  }
+
   private int runBenchmark(Driver driver, Workload workload)
       throws IOException, InterruptedException {
     try (driver) {
-      PrintWriter progress = spec.commandLine().getErr();
       RateSearch.Runner runner =
-          (runRate, seconds) -> {
-            Benchmark benchmark =
-                new Benchmark(
-                    driver, workload.withDurationSeconds(seconds), connectionCount, progress);
-            if (memoryCapBytes != null) {
-              benchmark.setMemoryCap(memoryCapBytes);
-            }
-            return benchmark.run(runRate);
-          };
+          (runRate, seconds) ->
+              createBenchmark(driver, workload.withDurationSeconds(seconds)).run(runRate);
       RateSearch search = new RateSearch(workload.durationSeconds(), runner, this::printTrial);
       Report report =
           findMax ? search.findMaxRate(rate) : runner.runWorkload(rate, workload.durationSeconds());
@@ -197,10 +229,15 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
     }
     // Fails before the run if the file cannot be written, and discards an earlier run's result.
     Files.writeString(options.getResultFile(), "");
-    try (Driver driver =
-        LinealDriver.forConfig(ClusterConfig.read(configFile), options.getShare())) {
-      PrintWriter progress = spec.commandLine().getErr();
-      ShareRun.runShare(options.getRunName(), driver, workload, connectionCount, rate, progress)
+    try (PrintWriter timeline = options.openTimeline();
+        Driver driver =
+            LinealDriver.forConfig(ClusterConfig.read(configFile), options.getShare())) {
+      Benchmark benchmark = createBenchmark(driver, workload);
+      if (options.isLoadOnly()) {
+        ShareRun.loadShare(benchmark, new Timeline(timeline));
+        return ExitCode.OK;
+      }
+      ShareRun.runShare(options.getRunName(), benchmark, rate, new Timeline(timeline))
           .write(options.getResultFile());
     }
     printProgress("Wrote " + options.getResultFile() + "; 'lineal bench merge' gives the verdict");

@@ -2,7 +2,12 @@ package io.lineal.tools;
 
 import io.lineal.bench.workload.Share;
 import io.lineal.cli.Lineal;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
@@ -29,6 +34,27 @@ final class ShareOptions {
       paramLabel = "FILE",
       description = "Where to write this share's result, for 'bench merge'.")
   private Path resultFile;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description =
+          "Where to write a line of JSON for each phase and each second, as the run goes.")
+  private @Nullable Path timelineFile;
+
+  @Option(
+      names = "--load-only",
+      description = "Loads and checks the records, and sends no traffic.")
+  private boolean loadOnly;
+
+  boolean isLoadOnly() {
+    return loadOnly;
+  }
+
+  PrintWriter openTimeline() throws IOException {
+    return new PrintWriter(
+        timelineFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timelineFile));
+  }
 
   Share getShare() {
     return share;

@@ -151,7 +151,7 @@ public record NodeReplica(Admin admin, int node, int partition) implements Compa
   }
 
   /** Returns true if repeating the request cannot help. */
-  private static boolean isInvalid(Throwable failure) {
+  public static boolean isInvalid(Throwable failure) {
     return LinealException.unwrap(failure) instanceof RefusedException refusal
         && refusal.getStatus() == Status.INVALID;
   }

@@ -99,6 +99,7 @@ public final class ShareMerger {
         audits.stream().mapToInt(Audit.Summary::replicaCount).min().orElseThrow(),
         audits.stream().mapToInt(Audit.Summary::keyCount).sum(),
         audits.stream().mapToLong(Audit.Summary::storedCopyCount).sum(),
+        audits.stream().mapToInt(Audit.Summary::scannedSlotCount).sum(),
         audits.getFirst().historyInterval(),
         audits.stream().mapToInt(Audit.Summary::historyKeyCount).sum(),
         audits.stream().mapToLong(Audit.Summary::historyVersionCount).sum());

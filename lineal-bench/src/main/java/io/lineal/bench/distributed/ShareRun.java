@@ -4,9 +4,7 @@ import io.lineal.bench.Benchmark;
 import io.lineal.bench.TrafficListener;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.generator.Tally;
-import io.lineal.bench.workload.Workload;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,49 +15,75 @@ public final class ShareRun implements TrafficListener {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(30);
 
   private final StartBarrier barrier;
-  private final PrintWriter progress;
+  private final Benchmark benchmark;
+  private final Timeline timeline;
   private final List<Tally.Snapshot> seconds = new ArrayList<>();
+  private long startMillis;
 
-  private ShareRun(StartBarrier barrier, PrintWriter progress) {
+  private ShareRun(StartBarrier barrier, Benchmark benchmark, Timeline timeline) {
     this.barrier = barrier;
-    this.progress = progress;
+    this.benchmark = benchmark;
+    this.timeline = timeline;
   }
 
-  /** Offers this share's part of {@code rate}. The parameters are those of {@link Benchmark}. */
+  /** Offers this share's part of {@code rate}. */
   public static ShareResult runShare(
-      String runName,
-      Driver driver,
-      Workload workload,
-      int exclusiveConnectionCount,
-      double rate,
-      PrintWriter progress)
+      String runName, Benchmark benchmark, double rate, Timeline timeline)
       throws IOException, InterruptedException {
-    Benchmark benchmark = new Benchmark(driver, workload, exclusiveConnectionCount, progress);
+    Driver driver = benchmark.getDriver();
     try (StartBarrier barrier = new StartBarrier(driver, runName)) {
       barrier.requireUnusedName();
-      ShareRun run = new ShareRun(barrier, progress);
+      ShareRun run = new ShareRun(barrier, benchmark, timeline);
       Benchmark.Outcome outcome = benchmark.measureAndAudit(rate, run);
+      timeline.addPhase("end");
       return new ShareResult(
           ShareResult.FORMAT,
           runName,
           driver.getShare(),
           rate,
-          workload,
+          benchmark.getWorkload(),
           outcome.generator(),
           outcome.findings(),
           run.seconds);
     }
   }
 
+  /** Loads and checks this share's records, and sends no traffic. */
+  public static void loadShare(Benchmark benchmark, Timeline timeline)
+      throws IOException, InterruptedException {
+    benchmark.loadRecords(
+        new TrafficListener() {
+          @Override
+          public void onPhase(String phase) {
+            timeline.addPhase(phase);
+          }
+        });
+    timeline.addPhase("end");
+  }
+
+  @Override
+  public void onPhase(String phase) {
+    timeline.addPhase(phase);
+  }
+
   @Override
   public void onReady() throws IOException {
-    progress.println("Waiting for the other shares");
-    progress.flush();
+    timeline.addPhase("barrier");
+    benchmark.printProgress("Waiting for the other shares");
     barrier.awaitAllShares(START_TIMEOUT);
   }
 
   @Override
-  public void onMeasuredSecond(Tally tally) {
-    seconds.add(tally.createSnapshot());
+  public void onStart(long startNanos) {
+    startMillis = System.currentTimeMillis();
+    timeline.addPhase("traffic");
+  }
+
+  @Override
+  public void onSecond(int endSecond, Tally tally) {
+    timeline.addSecond(startMillis + 1000L * endSecond, tally);
+    if (endSecond > benchmark.getWorkload().warmupSeconds()) {
+      seconds.add(tally.createSnapshot());
+    }
   }
 }

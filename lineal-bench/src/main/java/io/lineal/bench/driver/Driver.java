@@ -42,11 +42,6 @@ public interface Driver extends AutoCloseable {
   }
 
   /** Does not block. */
-  default boolean ownsKey(Key key) {
-    return getShare().containsPartition(getPartition(key), getPartitionCount());
-  }
-
-  /** Does not block. */
   int getPartition(Key key);
 
   /** Returns the site that masters {@code key} if it never existed. Does not block. */

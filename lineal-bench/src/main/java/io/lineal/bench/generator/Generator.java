@@ -13,8 +13,6 @@ import java.util.List;
  * earlier replies.
  */
 final class Generator {
-  /** Requests that are due within one tick share their system calls. */
-  private static final long TICK_NANOS = 800_000;
 
   /** Bounds a tick, so that the thread also receives replies while it has a backlog. */
   private static final int MAX_REQUESTS_PER_TICK = 1024;
@@ -32,6 +30,7 @@ final class Generator {
   private final WriteSender writes;
   private final MasterTracker masters;
   private final SharedCounters counters;
+  private final long tickNanos;
   private final long rampNanos;
   private final long endNanos;
   private double rampCredit;
@@ -42,7 +41,9 @@ final class Generator {
       RequestStream stream,
       Driver driver,
       ExpectedState state,
-      SharedCounters counters) {
+      SharedCounters counters,
+      long tickNanos) {
+    this.tickNanos = tickNanos;
     this.worker = worker;
     this.stream = stream;
     table = state.getTable();
@@ -68,14 +69,14 @@ final class Generator {
       worker.scheduleTask(this::runTick, 0);
     } else if (nowNanos < endNanos) {
       // At a low rate, ticks with nothing to send would take a third of a two-core machine.
-      worker.scheduleTask(this::runTick, Math.max(TICK_NANOS, stream.getNextDueNanos() - nowNanos));
+      worker.scheduleTask(this::runTick, Math.max(tickNanos, stream.getNextDueNanos() - nowNanos));
     }
   }
 
   /** Returns the number of requests that were sent rather than skipped. */
   private int sendBatch(int requestCount, long nowNanos) {
     for (int index = 0; index < requestCount; index++) {
-      table.prefetchRow(stream.getUser(index));
+      table.prefetchRow(stream.getRow(index));
     }
     int sentCount = 0;
     for (int index = 0; index < requestCount; index++) {

@@ -70,11 +70,11 @@ final class MasterTracker {
   }
 
   /** Routes a write or a {@code LATEST} read of a user's key. */
-  Route routeToMaster(int user, long nowNanos, LatencyClass remoteClass) {
-    Mastership mastership = getMastership(user);
+  Route routeToMaster(int row, long nowNanos, LatencyClass remoteClass) {
+    Mastership mastership = getMastership(row);
     // The new master knows of a move when it is acknowledged; other sites learn of it with lag.
     if (mastership.site() != site
-        && isWithinLag(user, KeyTable.MOVE_MILLIS, nowNanos, mastership.previousSite())) {
+        && isWithinLag(row, KeyTable.MOVE_MILLIS, nowNanos, mastership.previousSite())) {
       return createMoveRoute(mastership.previousSite(), mastership.site());
     }
     return createRoute(mastership.site(), remoteClass);
@@ -84,17 +84,17 @@ final class MasterTracker {
    * Expects a local answer, unless the version is so recent that the lag limit lets this site lack
    * it.
    */
-  Route routeSessionRead(int user, int version, long nowNanos) {
-    if (version <= getSiteVersion(user)) {
+  Route routeSessionRead(int row, int version, long nowNanos) {
+    if (version <= getSiteVersion(row)) {
       return LOCAL_READ;
     }
-    Mastership mastership = getMastership(user);
+    Mastership mastership = getMastership(row);
     boolean replicated =
         version <= mastership.version()
-            && !isWithinLag(user, KeyTable.COMMIT_MILLIS, nowNanos, mastership.site());
+            && !isWithinLag(row, KeyTable.COMMIT_MILLIS, nowNanos, mastership.site());
     return replicated || mastership.site() == site
         ? LOCAL_READ
-        : routeToMaster(user, nowNanos, LatencyClass.REMOTE_READ);
+        : routeToMaster(row, nowNanos, LatencyClass.REMOTE_READ);
   }
 
   /**
@@ -104,14 +104,14 @@ final class MasterTracker {
    * @param answerSite the master site that the answer names
    * @param committed true if the request is a write that committed, and so may be the move itself
    */
-  Route reviseRoute(Route route, int user, long sentNanos, int answerSite, boolean committed) {
-    Mastership mastership = getMastership(user);
+  Route reviseRoute(Route route, int row, long sentNanos, int answerSite, boolean committed) {
+    Mastership mastership = getMastership(row);
     if (answerSite != route.masterSite() && !(committed && answerSite == site)) {
       return createMoveRoute(route.masterSite(), answerSite);
     }
     boolean moved =
         mastership.site() != route.masterSite()
-            || table.getInt(user, KeyTable.MOVE_MILLIS) > toClockMillis(sentNanos);
+            || table.getInt(row, KeyTable.MOVE_MILLIS) > toClockMillis(sentNanos);
     return moved ? createMoveRoute(mastership.previousSite(), mastership.site()) : route;
   }
 
@@ -119,16 +119,16 @@ final class MasterTracker {
    * Records an answer of the master that created no version: a read, or a write that did not
    * commit.
    */
-  void recordAnswer(int user, int version, int masterSite, long nowNanos) {
+  void recordAnswer(int row, int version, int masterSite, long nowNanos) {
     // The write of that version may have been sent at any time, from any site.
     advanceMastership(
-        user,
+        row,
         new Commit(version, masterSite, Mastership.UNKNOWN_SITE, -1, 0, toClockMillis(nowNanos)));
   }
 
   /** Returns the highest version of the user's record that this site is known to have. */
-  int getSiteVersion(int user) {
-    return table.getInt(user, KeyTable.getSiteVersionColumn(site));
+  int getSiteVersion(int row) {
+    return table.getInt(row, KeyTable.getSiteVersionColumn(site));
   }
 
   /** {@code siteVersion} is the result of {@link #getSiteVersion} before the write was sent. */
@@ -141,10 +141,10 @@ final class MasterTracker {
    * Records a commit of a write from this site, and counts {@link Counter#LATE_MOVES} and {@link
    * Counter#PREMATURE_MOVES}.
    */
-  void recordCommit(int user, Commit commit, Tally tally) {
-    Mastership before = advanceMastership(user, commit);
+  void recordCommit(int row, Commit commit, Tally tally) {
+    Mastership before = advanceMastership(row, commit);
     if (!driver.hasFixedMasters()) {
-      tally.addCount(Counter.LATE_MOVES, countLateMoves(user, before, commit));
+      tally.addCount(Counter.LATE_MOVES, countLateMoves(row, before, commit));
     }
     if (commit.version() > before.version() && commit.masterSite() != before.site()) {
       tally.addCount(Counter.MOVES, 1);
@@ -157,8 +157,8 @@ final class MasterTracker {
     }
   }
 
-  private int countLateMoves(int user, Mastership before, Commit commit) {
-    OverlappingWrites writes = overlappingWrites.get(user);
+  private int countLateMoves(int row, Mastership before, Commit commit) {
+    OverlappingWrites writes = overlappingWrites.get(row);
     if (writes != null) {
       return writes.addCommit(commit);
     }
@@ -169,37 +169,37 @@ final class MasterTracker {
   }
 
   /** Stores the master as of {@code commit} if that is newer, and returns the earlier state. */
-  private Mastership advanceMastership(int user, Commit commit) {
+  private Mastership advanceMastership(int row, Commit commit) {
     while (true) {
-      Mastership before = getMastership(user);
+      Mastership before = getMastership(row);
       if (commit.version() <= before.version()) {
         return before;
       }
-      int beforeMillis = table.getInt(user, KeyTable.COMMIT_MILLIS);
+      int beforeMillis = table.getInt(row, KeyTable.COMMIT_MILLIS);
       // This precedes the compare-and-set, so that the thread of every later version finds the
       // entry.
-      if (commit.mayOverlap(before, beforeMillis) && !overlappingWrites.containsKey(user)) {
-        overlappingWrites.putIfAbsent(user, new OverlappingWrites(before, beforeMillis));
+      if (commit.mayOverlap(before, beforeMillis) && !overlappingWrites.containsKey(row)) {
+        overlappingWrites.putIfAbsent(row, new OverlappingWrites(before, beforeMillis));
       }
-      table.setInt(user, KeyTable.COMMIT_MILLIS, commit.acknowledgedMillis());
+      table.setInt(row, KeyTable.COMMIT_MILLIS, commit.acknowledgedMillis());
       if (commit.masterSite() != before.site()) {
-        table.setInt(user, KeyTable.MOVE_MILLIS, commit.acknowledgedMillis());
+        table.setInt(row, KeyTable.MOVE_MILLIS, commit.acknowledgedMillis());
       }
       long after =
           before.advanceTo(commit.version(), commit.masterSite(), commit.writerSite()).pack();
-      if (table.compareAndSetLong(user, KeyTable.MASTERSHIP, before.pack(), after)) {
+      if (table.compareAndSetLong(row, KeyTable.MASTERSHIP, before.pack(), after)) {
         return before;
       }
     }
   }
 
-  private Mastership getMastership(int user) {
-    return Mastership.unpack(table.getLong(user, KeyTable.MASTERSHIP));
+  private Mastership getMastership(int row) {
+    return Mastership.unpack(table.getLong(row, KeyTable.MASTERSHIP));
   }
 
   /** Returns true if an event at {@code originSite} need not have reached this site yet. */
-  private boolean isWithinLag(int user, int timeColumn, long nowNanos, int originSite) {
-    int ageMillis = toClockMillis(nowNanos) - table.getInt(user, timeColumn);
+  private boolean isWithinLag(int row, int timeColumn, long nowNanos, int originSite) {
+    int ageMillis = toClockMillis(nowNanos) - table.getInt(row, timeColumn);
     return isWithinLag(ageMillis, originSite);
   }
 

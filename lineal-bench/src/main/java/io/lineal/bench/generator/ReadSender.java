@@ -80,10 +80,10 @@ final class ReadSender {
     if (type == OperationType.READ_LATEST) {
       return missing
           ? masters.routeNewKey(key, LatencyClass.REMOTE_READ)
-          : masters.routeToMaster((int) keyId, nowNanos, LatencyClass.REMOTE_READ);
+          : masters.routeToMaster(state.findRow(keyId), nowNanos, LatencyClass.REMOTE_READ);
     }
     return type == OperationType.READ_SESSION && !missing
-        ? masters.routeSessionRead((int) keyId, minVersion, nowNanos)
+        ? masters.routeSessionRead(state.findRow(keyId), minVersion, nowNanos)
         : MasterTracker.getLocalReadRoute();
   }
 
@@ -166,7 +166,11 @@ final class ReadSender {
       if (isUser && type == OperationType.READ_LATEST) {
         finalRoute =
             masters.reviseRoute(
-                route, user, scheduledNanos, masters.toSiteIndex(record.getMasterSite()), false);
+                route,
+                state.findRow(keyId),
+                scheduledNanos,
+                masters.toSiteIndex(record.getMasterSite()),
+                false);
         recordMaster(user, record, nowNanos);
       } else if (isUser
           && type == OperationType.READ_SESSION
@@ -179,8 +183,9 @@ final class ReadSender {
     }
 
     private void recordMaster(int user, VersionedRecord record, long nowNanos) {
-      int version = (int) state.toRelativeVersion(user, record.getVersion());
-      masters.recordAnswer(user, version, masters.toSiteIndex(record.getMasterSite()), nowNanos);
+      int row = state.findRow(user);
+      int version = (int) state.toRelativeVersion(row, record.getVersion());
+      masters.recordAnswer(row, version, masters.toSiteIndex(record.getMasterSite()), nowNanos);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.queue.net.ThreadScheduling;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -55,7 +56,7 @@ public final class Traffic implements AutoCloseable {
    * @param exclusiveConnectionCount the number of connections that each have one request in flight,
    *     or 0 for one pipelined connection per thread
    */
-  public void connectGenerators(int exclusiveConnectionCount) {
+  public void connectGenerators(int exclusiveConnectionCount, Duration tick) {
     List<RequestStream> streams = connectWorkers(exclusiveConnectionCount);
     SharedCounters counters = new SharedCounters(driver, state.getViolations());
     generators =
@@ -63,7 +64,13 @@ public final class Traffic implements AutoCloseable {
             .mapToObj(
                 index ->
                     new Generator(
-                        workers.get(index), workers, streams.get(index), driver, state, counters))
+                        workers.get(index),
+                        workers,
+                        streams.get(index),
+                        driver,
+                        state,
+                        counters,
+                        tick.toNanos()))
             .toList();
     driver.getCpuPlan().ifPresent(this::pinThreads);
   }

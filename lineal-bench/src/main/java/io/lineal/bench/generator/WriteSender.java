@@ -75,7 +75,7 @@ final class WriteSender {
     Route route =
         newKey
             ? masters.routeNewKey(key, LatencyClass.REMOTE_WRITE)
-            : masters.routeToMaster((int) keyId, nowNanos, LatencyClass.REMOTE_WRITE);
+            : masters.routeToMaster(state.findRow(keyId), nowNanos, LatencyClass.REMOTE_WRITE);
     PendingWrite pending = new PendingWrite(type, sent, route, scheduledNanos);
     worker.trackRequest(
         worker.getConnection().writeRecord(key, createWrite(sent, newKey)), pending);
@@ -124,6 +124,7 @@ final class WriteSender {
     private final SentWrite sent;
     private final Route route;
     private final long scheduledNanos;
+    private final int row;
     private final int siteVersion;
 
     PendingWrite(OperationType type, SentWrite sent, Route route, long scheduledNanos) {
@@ -131,7 +132,8 @@ final class WriteSender {
       this.sent = sent;
       this.route = route;
       this.scheduledNanos = scheduledNanos;
-      this.siteVersion = isNewKey() ? 0 : masters.getSiteVersion(getUser());
+      this.row = state.findRow(sent.keyId());
+      this.siteVersion = isNewKey() ? 0 : masters.getSiteVersion(row);
     }
 
     @Override
@@ -140,7 +142,7 @@ final class WriteSender {
       if (result != null && result.changed()) {
         long version = toRelativeVersion(result.version());
         int masterSite = masters.toSiteIndex(result.masterSite());
-        checker.checkCommit(sent, masters.getAcknowledgingSite(masterSite), version);
+        checker.checkCommit(sent, masters.getAcknowledgingSite(masterSite), version, masterSite);
         recordCommit(result, masterSite, (int) version, nowNanos);
       } else if (result != null) {
         long version = toRelativeVersion(result.version());
@@ -156,7 +158,7 @@ final class WriteSender {
     }
 
     private long toRelativeVersion(long version) {
-      return state.toRelativeVersion(state.findRow(sent.keyId()), version);
+      return state.toRelativeVersion(row, version);
     }
 
     private void recordCommit(
@@ -168,7 +170,7 @@ final class WriteSender {
         tally.addCount(Counter.NEW_KEYS, 1);
       } else {
         masters.recordCommit(
-            getUser(),
+            row,
             masters.createCommit(
                 relativeVersion, masterSite, siteVersion, scheduledNanos, nowNanos),
             tally);
@@ -187,7 +189,7 @@ final class WriteSender {
           .recordAnswer(reviseRoute(masterSite, false), scheduledNanos, nowNanos)
           .addCount(counter, 1);
       if (!isNewKey()) {
-        masters.recordAnswer(getUser(), (int) version, masterSite, nowNanos);
+        masters.recordAnswer(row, (int) version, masterSite, nowNanos);
       }
     }
 
@@ -209,7 +211,7 @@ final class WriteSender {
     private Route reviseRoute(int answerSite, boolean committed) {
       return isNewKey()
           ? route
-          : masters.reviseRoute(route, getUser(), scheduledNanos, answerSite, committed);
+          : masters.reviseRoute(route, row, scheduledNanos, answerSite, committed);
     }
 
     private boolean isNewKey() {

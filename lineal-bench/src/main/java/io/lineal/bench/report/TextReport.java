@@ -181,6 +181,9 @@ public final class TextReport {
     appendLine(
         "Checks     every answer; %,d keys at %d replicas; full histories of %,d keys (1 in %,d)",
         audit.keyCount(), audit.replicaCount(), audit.historyKeyCount(), audit.historyInterval());
+    appendLine(
+        "           %,d slots were read record by record, and the others by digests",
+        audit.scannedSlotCount());
   }
 
   private void appendWindows() {

@@ -6,21 +6,33 @@ import io.lineal.bench.verify.Violations.Kind;
 import io.lineal.bench.workload.Hashes;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.SlotDigests;
+import io.lineal.protocol.Slots;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * The check after a run: scans every replica, compares the replicas with each other and with every
- * acknowledgement, and replays the sampled histories.
+ * The check after a run: compares the slot digests of every replica with those of the records that
+ * the acknowledgements require, scans the slots that differ, and replays the sampled histories.
  */
 public final class Audit {
+  /** After this many slots, a scan ends if the run has a violation, because it is void then. */
+  private static final int FIRST_SCAN_SLOT_COUNT = 32;
+
   private final Driver driver;
+  private final FinalState finalState;
   private final ExpectedState state;
   private final KeyTable table;
   private final Violations violations;
@@ -31,23 +43,28 @@ public final class Audit {
 
   private final AtomicIntegerArray copyCounts;
   private final LongAdder storedCopyCount = new LongAdder();
+  private final LongAdder scannedCopyCount = new LongAdder();
+  private final BitSet scannedSlots = new BitSet();
 
   /**
    * What was checked.
    *
    * @param replicaCount the fewest replicas of any partition that were scanned
    * @param storedCopyCount the present records of any workload, summed over all replicas
+   * @param scannedSlotCount the slots that were compared record by record, not only by digests
    * @param historyInterval one key in this many has its full history checked, as do the hottest
    */
   public record Summary(
       int replicaCount,
       int keyCount,
       long storedCopyCount,
+      int scannedSlotCount,
       int historyInterval,
       int historyKeyCount,
       long historyVersionCount) {}
 
-  private Audit(Driver driver, ExpectedState state) {
+  private Audit(Driver driver, ExpectedState state, FinalState finalState) {
+    this.finalState = finalState;
     this.driver = driver;
     this.state = state;
     table = state.getTable();
@@ -60,44 +77,97 @@ public final class Audit {
   }
 
   /** The store must have converged, and no request may be in flight. */
-  public static Summary auditStore(Driver driver, ExpectedState state) {
-    return Scans.repeatOnFailure(() -> new Audit(driver, state).checkReplicas());
+  public static Summary auditStore(Driver driver, ExpectedState state, FinalState finalState) {
+    return Scans.repeatOnFailure(() -> new Audit(driver, state, finalState).checkReplicas());
   }
 
   private Summary checkReplicas() {
-    Scans.runInParallel(
-        replicasByPartition.values().stream().flatMap(List::stream).toList(),
-        replica -> {
-          ReadChecker checker = new ReadChecker(state);
-          replica.scanRecords(record -> checkCopy(replica, record, checker));
-        });
-    int keyCount = 0;
+    BitSet slots = findDifferingSlots().orElse(null);
+    if (slots == null) {
+      scanSlots(state.getOwnership().streamSlots());
+      storedCopyCount.add(scannedCopyCount.sum());
+    } else {
+      scanSlots(slots.stream().limit(FIRST_SCAN_SLOT_COUNT));
+      if (violations.getCount() == 0) {
+        scanSlots(slots.stream().skip(FIRST_SCAN_SLOT_COUNT));
+      }
+    }
     int historyKeyCount = 0;
     long historyVersionCount = 0;
-    for (int row = 0; row < digests.length(); row++) {
-      if (!state.ownsRow(row)) {
-        continue;
-      }
-      keyCount++;
-      checkCopyCount(row);
+    for (int row = 0; row < state.getOwnership().getOwnUserCount(); row++) {
       KeyHistory history = state.findHistory(row);
       if (history != null) {
         historyKeyCount++;
-        historyVersionCount += history.checkTimeline((int) (digests.get(row) >>> 32));
+        historyVersionCount += checkHistory(history, row);
       }
     }
     return new Summary(
         replicasByPartition.values().stream().mapToInt(List::size).min().orElseThrow(),
-        keyCount,
+        state.getOwnership().getOwnUserCount() + state.getInsertedKeys().getCount(),
         storedCopyCount.sum(),
+        scannedSlots.cardinality(),
         state.getHistoryInterval(),
         historyKeyCount,
         historyVersionCount);
   }
 
+  private int checkHistory(KeyHistory history, int row) {
+    return history.checkTimeline(
+        Math.max((int) (digests.get(row) >>> 32), state.getExpectedVersion(row)));
+  }
+
+  /** Returns the slots in which a replica may be wrong, or nothing if one has no digests. */
+  private Optional<BitSet> findDifferingSlots() {
+    Queue<SlotDigests> replicaDigests = new ConcurrentLinkedQueue<>();
+    List<ReplicaScanner> replicas = listReplicas();
+    Scans.runInParallel(
+        replicas,
+        replica ->
+            replica.computeDigests(state.getKeySpace().getPrefix()).ifPresent(replicaDigests::add));
+    if (replicaDigests.size() < replicas.size()) {
+      return Optional.empty();
+    }
+    BitSet slots = finalState.resolveUncertainKeys();
+    long[] expectedHashes = new long[Slots.COUNT];
+    state
+        .getOwnership()
+        .streamSlots()
+        .parallel()
+        .forEach(slot -> expectedHashes[slot] = finalState.computeHash(slot));
+    BitSet coveredSlots = new BitSet();
+    for (SlotDigests stored : replicaDigests) {
+      for (int index = 0; index < stored.contentHashes().length; index++) {
+        int slot = stored.firstSlot() + index;
+        coveredSlots.set(slot);
+        storedCopyCount.add(stored.presentCounts()[index]);
+        if (stored.contentHashes()[index] != expectedHashes[slot]) {
+          slots.set(slot);
+        }
+      }
+    }
+    state.getOwnership().streamSlots().filter(slot -> !coveredSlots.get(slot)).forEach(slots::set);
+    return Optional.of(slots);
+  }
+
+  private void scanSlots(IntStream selection) {
+    BitSet slots = selection.collect(BitSet::new, BitSet::set, BitSet::or);
+    Scans.runInParallel(
+        listReplicas(),
+        replica -> {
+          ReadChecker checker = new ReadChecker(state);
+          replica.scanRecords(slots, record -> checkCopy(replica, record, checker));
+        });
+    slots.stream().forEach(slot -> finalState.streamKeyIds(slot).forEach(this::checkCopyCount));
+    scannedSlots.or(slots);
+  }
+
+  private List<ReplicaScanner> listReplicas() {
+    return replicasByPartition.values().stream().flatMap(List::stream).toList();
+  }
+
   private void checkCopy(ReplicaScanner replica, VersionedRecord record, ReadChecker checker) {
     if (record.isPresent()) {
-      storedCopyCount.increment();
+      scannedCopyCount.increment();
     }
     long keyId = state.getKeySpace().parseKeyId(record.getKey());
     if (keyId == KeySpace.FOREIGN_ID) {
@@ -114,6 +184,7 @@ public final class Audit {
         || !checker.checkRecord(keyId, row, version, record)) {
       return;
     }
+    checkContents(replica, keyId, version, checker.getWriteIds());
     long digest = computeDigest(version, record.getMasterSite(), checker.getWriteIds());
     long first = digests.compareAndExchange(row, 0, digest);
     if (first != 0 && first != digest) {
@@ -131,7 +202,7 @@ public final class Audit {
 
   private boolean checkFinalVersion(ReplicaScanner replica, long keyId, int row, long version) {
     int seenVersion = table.getInt(row, KeyTable.SEEN_VERSION);
-    int minVersion = Math.max(seenVersion, table.getInt(row, KeyTable.MIN_FINAL_VERSION));
+    int minVersion = state.getMinFinalVersion(row);
     if (version < minVersion) {
       // More acknowledged commits than versions means that two of them share one.
       violations.addViolation(
@@ -147,8 +218,26 @@ public final class Audit {
     return version >= minVersion;
   }
 
-  private void checkCopyCount(int row) {
-    long keyId = state.getKeyId(row);
+  private void checkContents(ReplicaScanner replica, long keyId, long version, int[] writeIds) {
+    ExpectedRecord expected = state.findExpectedRecord(keyId);
+    int row = state.findRow(keyId);
+    if (expected != null
+        && version == state.getExpectedVersion(row)
+        && version == table.getInt(row, KeyTable.MIN_FINAL_VERSION)
+        && !Arrays.equals(writeIds, expected.writeIds())) {
+      violations.addViolation(
+          Kind.WRONG_CONTENTS,
+          keyId,
+          String.format(
+              Locale.ROOT,
+              "version %d at %s has other fields than its acknowledged writes",
+              version,
+              replica.getName()));
+    }
+  }
+
+  private void checkCopyCount(long keyId) {
+    int row = state.findRow(keyId);
     int partition = driver.getPartition(state.getKeySpace().createKey(keyId));
     int replicaCount = Objects.requireNonNull(replicasByPartition.get(partition)).size();
     int copyCount = copyCounts.get(row);

@@ -40,6 +40,10 @@ final class InsertedKeys {
     return keyIds[index];
   }
 
+  synchronized long getNextKeyId() {
+    return nextKeyId;
+  }
+
   int getCount() {
     return count;
   }

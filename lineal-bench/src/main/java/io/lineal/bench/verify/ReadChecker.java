@@ -31,9 +31,15 @@ public final class ReadChecker {
     if (KeySpace.isMissing(keyId)) {
       return 0;
     }
-    return type == OperationType.READ_ANY
-        ? 1
-        : Math.max(1, table.getInt((int) keyId, getMinVersionColumn(type, site)));
+    if (type == OperationType.READ_ANY) {
+      return 1;
+    }
+    int row = state.findRow(keyId);
+    return Math.max(
+        1,
+        row == ExpectedState.NO_ROW
+            ? state.getForeignVersions().getVersion((int) keyId, site)
+            : table.getInt(row, getMinVersionColumn(type, site)));
   }
 
   /** Checks the answer to a read of a user's key or of a key that never existed. */
@@ -48,8 +54,11 @@ public final class ReadChecker {
       }
       return;
     }
-    int row = (int) keyId;
-    long version = state.toRelativeVersion(row, record.getVersion());
+    int row = state.findRow(keyId);
+    long version =
+        row == ExpectedState.NO_ROW
+            ? record.getVersion()
+            : state.toRelativeVersion(row, record.getVersion());
     if (version < minVersion) {
       violations.addViolation(
           getStaleKind(type),
@@ -60,6 +69,11 @@ public final class ReadChecker {
               version,
               site,
               minVersion));
+    } else if (row == ExpectedState.NO_ROW) {
+      decodeRecord(keyId, record);
+      state
+          .getForeignVersions()
+          .raiseVersion((int) keyId, site, Math.clamp(version, 0, Integer.MAX_VALUE));
     } else if (!state.ownsRow(row)) {
       // Only a key's own generator knows its writes. Earlier reads still give a minimum (R2, R3).
       decodeRecord(keyId, record);

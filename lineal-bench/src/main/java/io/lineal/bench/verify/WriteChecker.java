@@ -34,7 +34,7 @@ public final class WriteChecker {
   }
 
   /** Checks a write that {@code site} acknowledged as committed at {@code version}. */
-  public void checkCommit(SentWrite write, int site, long version) {
+  public void checkCommit(SentWrite write, int site, long version, int masterSite) {
     int row = state.findRow(write.keyId());
     table.addInt(row, KeyTable.MIN_FINAL_VERSION, 1);
     if (!checkVersion(write, row, version, write.seenVersion() + 1, Kind.FORKED_VERSION)) {
@@ -43,6 +43,7 @@ public final class WriteChecker {
     if (write.conditional() && version != write.seenVersion() + 1L) {
       addViolation(Kind.WRONG_CONDITION_RESULT, write, "committed at version " + version);
     }
+    state.getContents().addCommit(row, (int) version, masterSite, write);
     long previous = table.raiseLong(row, KeyTable.LAST_WRITE, version << 32 | write.writeId());
     KeyHistory history = state.findHistory(row);
     if (previous >>> 32 == version) {

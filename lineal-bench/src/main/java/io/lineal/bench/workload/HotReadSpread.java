@@ -1,6 +1,7 @@
 package io.lineal.bench.workload;
 
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Divides the reads of the hottest keys among several shares. The hottest key keeps its part of the
@@ -34,6 +35,20 @@ final class HotReadSpread {
     for (int rank = 0; rank < partCounts.length; rank++) {
       firstParts[rank + 1] = firstParts[rank] + partCounts[rank];
     }
+  }
+
+  /** Returns the users whose reads are spread at some time of the run. */
+  IntStream streamUsers(Workload workload) {
+    double shiftSeconds = workload.keys().hotSetShiftSeconds();
+    double steadySeconds =
+        workload.warmupSeconds()
+            + workload.durationSeconds()
+            + (workload.burst().factor() - 1.0) * workload.burst().durationSeconds();
+    int rankCount = firstParts.length - 1;
+    return LongStream.rangeClosed(
+            0, shiftSeconds == 0 || rankCount == 0 ? 0 : (long) (steadySeconds / shiftSeconds) + 1)
+        .mapToObj(shiftCount -> new Ranking(workload, shiftCount))
+        .flatMapToInt(ranking -> IntStream.range(0, rankCount).map(ranking::getUser));
   }
 
   /**

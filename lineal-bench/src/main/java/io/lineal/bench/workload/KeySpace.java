@@ -31,6 +31,10 @@ public final class KeySpace {
     prefix = ("b" + HexFormat.of().toHexDigits(hash, 6) + ":").getBytes(US_ASCII);
   }
 
+  public String getPrefix() {
+    return new String(prefix, US_ASCII);
+  }
+
   public static boolean isMissing(long keyId) {
     return keyId >= FIRST_MISSING_ID;
   }

@@ -11,6 +11,7 @@ import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,7 +20,7 @@ import java.util.zip.CRC32C;
  * <pre>
  * i64  hash of the key ID, plus (value length &lt;&lt; 16), plus the field index
  * i32  ID of the write, never 0
- *      random bytes, then zero bytes
+ *      pseudo-random bytes that the key, the write and the field determine, then zero bytes
  * i32  trailer, chosen so that the CRC32C of the value is 0
  * </pre>
  *
@@ -53,7 +54,6 @@ public final class RecordCodec {
   private final int[] recordSizes;
   private final CRC32C checksum = new CRC32C();
   private final SplittableRandom random = new SplittableRandom();
-  private int randomOffset = random.nextInt(RANDOM_BYTES.length);
 
   public RecordCodec(Workload.RecordShape shape) {
     this.shape = shape;
@@ -64,7 +64,7 @@ public final class RecordCodec {
   }
 
   public int createWriteId() {
-    return random.nextInt(1, Integer.MAX_VALUE);
+    return random.nextInt(LOAD_WRITE_ID + 1, Integer.MAX_VALUE);
   }
 
   /** Returns {@code count} distinct random field indexes in increasing order. */
@@ -82,6 +82,34 @@ public final class RecordCodec {
 
   /** Returns the {@link FieldsFormat} encoding of new values for {@code fields}. */
   public byte[] encodeFields(long keyId, int writeId, int[] fields) {
+    return encodeValues(keyId, fields, _ -> writeId, 0);
+  }
+
+  /**
+   * Returns the {@link RecordFormat} encoding that {@link #decodeRecord} maps to {@code writeIds}.
+   * The header has only the version, the master and the presence.
+   */
+  public byte[] encodeRecord(long keyId, long version, int masterSiteId, int[] writeIds) {
+    int[] fields = new int[writeIds.length];
+    int count = 0;
+    for (int field = 0; field < writeIds.length; field++) {
+      if (writeIds[field] != ABSENT) {
+        fields[count++] = field;
+      }
+    }
+    byte[] record =
+        count == 0
+            ? new byte[RecordFormat.HEADER_BYTES]
+            : encodeValues(
+                keyId,
+                Arrays.copyOf(fields, count),
+                field -> writeIds[field],
+                RecordFormat.HEADER_BYTES);
+    RecordFormat.setState(record, version, masterSiteId, count > 0);
+    return record;
+  }
+
+  private byte[] encodeValues(long keyId, int[] fields, IntUnaryOperator writeIds, int offset) {
     long keyHash = Hashes.computeHash(0, keyId);
     int recordSize = recordSizes[Hashes.scaleToBound(keyHash, SIZE_SAMPLE_COUNT)];
     int nameBytes = fields.length * NAME_BYTES;
@@ -89,11 +117,11 @@ public final class RecordCodec {
     for (int field : fields) {
       payloadBytes += getValueLength(recordSize, field);
     }
-    byte[] encoding = new byte[(int) FieldsWriter.computeLength(fields.length, payloadBytes)];
-    FieldsWriter writer = new FieldsWriter(encoding, 0, fields.length, nameBytes);
+    byte[] encoding =
+        new byte[offset + (int) FieldsWriter.computeLength(fields.length, payloadBytes)];
+    FieldsWriter writer = new FieldsWriter(encoding, offset, fields.length, nameBytes);
     for (int field : fields) {
-      int length = getValueLength(recordSize, field);
-      writer.add(names[field], createValue(getIdentity(keyHash, length) + field, writeId, length));
+      writer.add(names[field], createValue(keyHash, recordSize, field, writeIds.applyAsInt(field)));
     }
     return encoding;
   }
@@ -141,16 +169,18 @@ public final class RecordCodec {
     return valid ? count : CORRUPT;
   }
 
-  private byte[] createValue(long identity, int writeId, int length) {
+  private byte[] createValue(long keyHash, int recordSize, int field, int writeId) {
+    int length = getValueLength(recordSize, field);
     byte[] value = new byte[length];
-    Bytes.putLong(value, 0, identity);
+    Bytes.putLong(value, 0, getIdentity(keyHash, length) + field);
     Bytes.putInt(value, Long.BYTES, writeId);
     int randomLength = Math.max(0, (int) (length * shape.randomFraction()) - MIN_VALUE_BYTES);
-    if (randomOffset + randomLength > RANDOM_BYTES.length) {
-      randomOffset = 0;
-    }
+    // The fields of one write are adjacent, so the CPU prefetches them.
+    int randomOffset =
+        Hashes.scaleToBound(
+                Hashes.computeHash(keyHash, writeId), RANDOM_BYTES.length - 2 * recordSize)
+            + field * randomLength;
     System.arraycopy(RANDOM_BYTES, randomOffset, value, PAYLOAD_OFFSET, randomLength);
-    randomOffset += randomLength;
     int trailerOffset = length - Integer.BYTES;
     Bytes.putInt(value, trailerOffset, computeCrc(value, 0, trailerOffset) ^ ZERO_CRC_TRAILER);
     return value;
@@ -195,7 +225,7 @@ public final class RecordCodec {
 
   private static byte[] createRandomBytes(int length) {
     byte[] bytes = new byte[length];
-    new SplittableRandom().nextBytes(bytes);
+    new SplittableRandom(FORMAT_VERSION).nextBytes(bytes);
     return bytes;
   }
 }

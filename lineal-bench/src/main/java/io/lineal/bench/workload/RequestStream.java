@@ -89,6 +89,14 @@ public final class RequestStream {
     return topShare + (1 - topShare) * weight / share.count();
   }
 
+  /** Returns a generous bound on the fraction of all writes that one share sends. */
+  public static double estimateMaxWriteShare(Workload workload, KeyOwnership ownership) {
+    double topShare =
+        new ZipfSampler(workload.recordCount(), workload.keys().writeZipfExponent())
+            .getTopProbability();
+    return Math.min(1, 2.0 * ownership.getOwnUserCount() / workload.recordCount() + 64 * topShare);
+  }
+
   /** Returns true if part of the schedule before {@code elapsedNanos} has not been evaluated. */
   public boolean hasBacklog(long elapsedNanos) {
     return nextNumber < schedule.countDueRequests(elapsedNanos);
@@ -120,15 +128,19 @@ public final class RequestStream {
       users[slot] = ranking.getUser(ranks[slot]);
       nextNumber += stride;
     }
+    int shareCount = 0;
     for (int slot = 0; slot < slotCount; slot++) {
-      homeSites[slot] = homes.getHome(users[slot]);
+      ownSlots[shareCount] = slot;
+      shareCount += isSentByShare(slot) ? 1 : 0;
+    }
+    for (int index = 0; index < shareCount; index++) {
+      homeSites[ownSlots[index]] = homes.getHome(users[ownSlots[index]]);
     }
     int ownCount = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
+    for (int index = 0; index < shareCount; index++) {
+      int slot = ownSlots[index];
       ownSlots[ownCount] = slot;
-      if (isSentByShare(slot)) {
-        ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
-      }
+      ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
     }
     return ownCount;
   }
@@ -144,6 +156,10 @@ public final class RequestStream {
 
   public int getUser(int index) {
     return users[ownSlots[index]];
+  }
+
+  public int getRow(int index) {
+    return ownership.findRow(getUser(index));
   }
 
   /** Returns the {@link KeySpace} ID of key {@code position} of a read. */

@@ -9,26 +9,44 @@ import java.util.SplittableRandom;
 public final class UserHomes {
   private static final int MAX_RELOCATION_ATTEMPTS = 1000;
 
+  private final int userCount;
+  private final KeyOwnership ownership;
+
+  /** By row, the home plus 1, or 0 for the initial home. */
   private final byte[] homes;
+
   private final AliasTable sites;
   private final SplittableRandom random;
 
-  /** Assigns homes by the site weights. The assignment does not depend on the seed. */
-  public UserHomes(Workload workload) {
-    homes = new byte[workload.recordCount()];
+  /** A user without a row in {@code ownership} keeps the initial home. */
+  public UserHomes(Workload workload, KeyOwnership ownership) {
+    this.ownership = ownership;
+    userCount = workload.recordCount();
+    homes = new byte[ownership.getRowCount()];
     sites = new AliasTable(workload.sites().weights());
     random = new SplittableRandom(workload.seed());
-    for (int user = 0; user < homes.length; user++) {
-      homes[user] = (byte) sites.drawIndex(Hashes.computeHash(0, user));
-    }
+  }
+
+  public UserHomes(Workload workload) {
+    this(workload, KeyOwnership.ofAllKeys(workload));
+  }
+
+  /** Returns the home at the first load, by the site weights. It does not depend on the seed. */
+  public int getInitialHome(int user) {
+    return sites.drawIndex(Hashes.computeHash(0, user));
   }
 
   public int getHome(int user) {
-    return homes[user];
+    int row = ownership.findRow(user);
+    int home = row == KeyOwnership.NO_ROW ? -1 : homes[row] - 1;
+    return home < 0 ? getInitialHome(user) : home;
   }
 
   public void setHome(int user, int site) {
-    homes[user] = (byte) site;
+    int row = ownership.findRow(user);
+    if (row != KeyOwnership.NO_ROW) {
+      homes[row] = (byte) (site + 1);
+    }
   }
 
   /**
@@ -37,9 +55,9 @@ public final class UserHomes {
    */
   public void relocateUser() {
     for (int attempt = 0; attempt < MAX_RELOCATION_ATTEMPTS; attempt++) {
-      int user = random.nextInt(homes.length);
+      int user = random.nextInt(userCount);
       int site = sites.drawIndex(random.nextLong());
-      if (homes[user] != site) {
+      if (getHome(user) != site) {
         setHome(user, site);
         return;
       }

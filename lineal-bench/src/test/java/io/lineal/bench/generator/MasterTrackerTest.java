@@ -27,7 +27,7 @@ class MasterTrackerTest {
   MasterTrackerTest() throws IOException {
     FakeDriver driver = new FakeDriver(Duration.ofMillis(100));
     Workload workload = WorkloadFile.readPeak().withRecordCount(1);
-    ExpectedState state = new ExpectedState(workload, 1, new KeyOwnership(workload, key -> true));
+    ExpectedState state = new ExpectedState(workload, 1, KeyOwnership.ofAllKeys(workload));
     oldSite = new MasterTracker(driver, state, 0);
     newSite = new MasterTracker(driver, state, 1);
     thirdSite = new MasterTracker(driver, state, 2);

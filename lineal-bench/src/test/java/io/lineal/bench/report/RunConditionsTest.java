@@ -107,7 +107,7 @@ class RunConditionsTest {
   }
 
   private static Report createReport(RunRecord record) {
-    Audit.Summary audit = new Audit.Summary(2, 1, 2, 1, 1, 1);
+    Audit.Summary audit = new Audit.Summary(2, 1, 2, 0, 1, 1, 1);
     return record.createReport(
         new Report.GeneratorUse(0, 1, 0), new Findings(0, List.of(), audit, 0, List.of()));
   }

@@ -75,7 +75,7 @@ class RunRecordTest {
     }
     return record.createReport(
         new Report.GeneratorUse(0, 1, 0),
-        new Findings(0, List.of(), new Audit.Summary(10, 1, 10, 1, 1, 1), 0, List.of()));
+        new Findings(0, List.of(), new Audit.Summary(10, 1, 10, 0, 1, 1, 1), 0, List.of()));
   }
 
   private static Observation createObservation(int second, IntToLongFunction diskBytes) {

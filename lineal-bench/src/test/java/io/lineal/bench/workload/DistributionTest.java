@@ -3,6 +3,7 @@ package io.lineal.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class DistributionTest {
   void streamsPartitionTheScheduleAndFollowTheShares() throws IOException {
     Workload workload = WorkloadFile.readPeak().withRecordCount(10_000);
     UserHomes homes = new UserHomes(workload);
-    KeyOwnership ownership = new KeyOwnership(workload, key -> true);
+    KeyOwnership ownership = KeyOwnership.ofAllKeys(workload);
     // Indexed by 0 for reads and 1 for writes.
     double[] counts = new double[2];
     double[] remoteCounts = new double[2];
@@ -83,8 +84,7 @@ class DistributionTest {
     int[] counts = new int[shareCount];
     for (int shareIndex = 0; shareIndex < shareCount; shareIndex++) {
       Share share = new Share(shareIndex + 1, shareCount);
-      KeyOwnership ownership =
-          new KeyOwnership(workload, key -> key.getSlot() % shareCount == share.number() - 1);
+      KeyOwnership ownership = new KeyOwnership(workload, share, shareCount);
       for (int site = 0; site < workload.getSiteCount(); site++) {
         RequestStream stream =
             new RequestStream(workload, rate, homes, ownership, share, site, 0, 1);
@@ -97,6 +97,37 @@ class DistributionTest {
     assertThat(IntStream.of(counts).sum()).isEqualTo(rate);
     // The hottest key alone has 1.45 times the mean share's requests.
     assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(3 * rate / shareCount / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65_536, 200_001})
+  void sharesNumberTheUsersOfTheirPartitionsConsecutively(int userCount) throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(userCount);
+    KeySpace keySpace = new KeySpace(workload.record());
+    for (int number = 1; number <= 3; number++) {
+      Share share = new Share(number, 3);
+      KeyOwnership ownership = new KeyOwnership(workload, share, 7);
+      int[] expected =
+          IntStream.range(0, userCount)
+              .filter(
+                  user ->
+                      share.containsPartition(
+                          Slots.getPartition(keySpace.createKey(user).getSlot(), 7), 7))
+              .toArray();
+
+      assertThat(ownership.streamUsers().sorted().toArray()).isEqualTo(expected);
+      assertThat(ownership.streamUsers().map(ownership::findRow).toArray())
+          .isEqualTo(IntStream.range(0, expected.length).toArray());
+    }
+  }
+
+  @Test
+  void smallShareOfTheFullSizeHasFewRows() throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(400_000_000);
+    KeyOwnership ownership = new KeyOwnership(workload, new Share(7, 1024), 1024);
+
+    assertThat(ownership.getRowCount()).isCloseTo(400_000_000 / 1024, within(40_000));
+    assertThat(ownership.streamUsers().allMatch(ownership::ownsKey)).isTrue();
   }
 
   @Test

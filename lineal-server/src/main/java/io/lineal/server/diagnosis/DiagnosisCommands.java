@@ -18,7 +18,6 @@ import io.lineal.status.StatusJson;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -79,17 +78,13 @@ public record DiagnosisCommands(
     Limits.checkRange("the key count", maxKeyCount, 1, Integer.MAX_VALUE);
     ReplicaRunner replica = replicaOfSlot.apply(Slots.getFirstSlot(partition, partitionCount));
     if (replica == null) {
-      throw new IllegalArgumentException("the node runs no replica of partition " + partition);
+      throw new IllegalStateException("the node runs no replica of partition " + partition);
     }
-    try {
-      return replica
-          .submitDigestStep(
-              new DigestComputations.Step(words.get(2), words.get(3).getBytes(UTF_8), maxKeyCount))
-          .orTimeout(Limits.DEFAULT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-          .join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof IllegalArgumentException refusal ? refusal : e;
-    }
+    return replica
+        .submitDigestStep(
+            new DigestComputations.Step(words.get(2), words.get(3).getBytes(UTF_8), maxKeyCount))
+        .orTimeout(Limits.DEFAULT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   private int parsePartition(List<String> words) {

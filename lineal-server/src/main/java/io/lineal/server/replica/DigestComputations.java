@@ -48,17 +48,17 @@ public final class DigestComputations {
     this.pageBytes = pageBytes;
   }
 
-  /** A refusal fails {@code result} with an {@link IllegalArgumentException}. */
+  /** If {@code result} fails, the client may repeat the step, which then starts anew. */
   void runStep(Step step, CompletableFuture<DigestProgress> result) {
     if (computationsById.size() == MAX_COUNT && !computationsById.containsKey(step.id())) {
-      refuse(result, "the replica is computing " + MAX_COUNT + " digests already");
+      failStep(result, "the replica is computing " + MAX_COUNT + " digests already");
     } else {
       computationsById.computeIfAbsent(step.id(), _ -> new Computation(step)).resume(step, result);
     }
   }
 
-  private static void refuse(CompletableFuture<?> result, String cause) {
-    result.completeExceptionally(new IllegalArgumentException(cause));
+  private static void failStep(CompletableFuture<?> result, String cause) {
+    result.completeExceptionally(new IllegalStateException(cause));
   }
 
   private final class Computation {
@@ -105,10 +105,10 @@ public final class DigestComputations {
     private void finishStep() {
       if (!replica.getStatus().readable()) {
         close();
-        refuse(result, "the replica is not readable");
+        failStep(result, "the replica is not readable");
       } else if (pass.getMovedKeyCount() > MAX_MOVED_KEY_COUNT) {
         close();
-        refuse(
+        failStep(
             result,
             String.format(
                 Locale.ROOT, "over %d records were rewritten meanwhile", MAX_MOVED_KEY_COUNT));
