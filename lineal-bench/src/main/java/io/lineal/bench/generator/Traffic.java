@@ -5,6 +5,7 @@ import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.ExclusiveConnectionPool;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.workload.RequestStream;
+import io.lineal.bench.workload.ShareSelection;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.queue.net.ThreadScheduling;
@@ -117,6 +118,7 @@ public final class Traffic implements AutoCloseable {
             exclusiveConnectionCount == 0 ? RATE_PER_THREAD : UNPIPELINED_RATE_PER_THREAD);
     int totalThreadCount = IntStream.of(threadCounts).sum();
     List<RequestStream> streams = new ArrayList<>();
+    ShareSelection selection = new ShareSelection(driver.getShare());
     for (int site = 0; site < threadCounts.length; site++) {
       for (int index = 0; index < threadCounts[site]; index++) {
         int connectionShare = (exclusiveConnectionCount + workers.size()) / totalThreadCount;
@@ -132,7 +134,7 @@ public final class Traffic implements AutoCloseable {
                 rate,
                 state.getHomes(),
                 state.getOwnership(),
-                driver.getShare(),
+                selection,
                 site,
                 index,
                 threadCounts[site]));

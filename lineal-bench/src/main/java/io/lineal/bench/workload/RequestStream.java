@@ -1,6 +1,7 @@
 package io.lineal.bench.workload;
 
 import java.util.Arrays;
+import java.util.function.LongFunction;
 
 /**
  * One generator thread's part of the schedule.
@@ -14,13 +15,15 @@ import java.util.Arrays;
  */
 public final class RequestStream {
   private static final OperationType[] TYPES = OperationType.values();
-  private static final int BATCH_SIZE = 256;
+  private static final int BATCH_SIZE = ShareSelection.BLOCK_SIZE;
   private static final long UNSIGNED_INT_MASK = 0xffffffffL;
 
   private final Workload workload;
   private final UserHomes homes;
   private final KeyOwnership ownership;
   private final HotReadSpread hotReads;
+  private final ShareSelection selection;
+  private final LongFunction<byte[]> blockEvaluation = this::evaluateBlock;
   private final int site;
   private final int stride;
   private final int siteCount;
@@ -52,7 +55,7 @@ public final class RequestStream {
       double rate,
       UserHomes homes,
       KeyOwnership ownership,
-      Share share,
+      ShareSelection selection,
       int site,
       int index,
       int stride) {
@@ -61,7 +64,8 @@ public final class RequestStream {
     this.ownership = ownership;
     this.site = site;
     this.stride = stride;
-    hotReads = new HotReadSpread(workload, share);
+    this.selection = selection;
+    hotReads = new HotReadSpread(workload, selection.getShare());
     siteCount = workload.getSiteCount();
     seed = Hashes.computeHash(workload.seed(), 0);
     schedule = new Schedule(workload, rate);
@@ -119,26 +123,14 @@ public final class RequestStream {
       nextShiftNumber = (shiftCount + 1) * requestsPerShift;
     }
     long endNumber = Math.min(schedule.countDueRequests(elapsedNanos), nextShiftNumber);
-    int slotCount = Math.clamp(Math.ceilDiv(endNumber - nextNumber, stride), 0, BATCH_SIZE);
+    int slotCount =
+        selection.getShare().count() == 1 ? takeAllNumbers(endNumber) : takeShareNumbers(endNumber);
+    evaluateRequests(slotCount);
     for (int slot = 0; slot < slotCount; slot++) {
-      numbers[slot] = nextNumber;
-      randoms[slot] = Hashes.computeHash(seed, nextNumber);
-      typeIndexes[slot] = types.drawIndex(randoms[slot]);
-      ranks[slot] = drawRank(slot, 0);
-      users[slot] = ranking.getUser(ranks[slot]);
-      nextNumber += stride;
-    }
-    int shareCount = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
-      ownSlots[shareCount] = slot;
-      shareCount += isSentByShare(slot) ? 1 : 0;
-    }
-    for (int index = 0; index < shareCount; index++) {
-      homeSites[ownSlots[index]] = homes.getHome(users[ownSlots[index]]);
+      homeSites[slot] = homes.getHome(users[slot]);
     }
     int ownCount = 0;
-    for (int index = 0; index < shareCount; index++) {
-      int slot = ownSlots[index];
+    for (int slot = 0; slot < slotCount; slot++) {
       ownSlots[ownCount] = slot;
       ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
     }
@@ -170,6 +162,54 @@ public final class RequestStream {
       return KeySpace.FIRST_MISSING_ID + (random & UNSIGNED_INT_MASK);
     }
     return position == 0 ? users[slot] : ranking.getUser(drawRank(slot, position));
+  }
+
+  private int takeAllNumbers(long endNumber) {
+    int slotCount = Math.clamp(Math.ceilDiv(endNumber - nextNumber, stride), 0, BATCH_SIZE);
+    for (int slot = 0; slot < slotCount; slot++) {
+      numbers[slot] = nextNumber;
+      nextNumber += stride;
+    }
+    return slotCount;
+  }
+
+  /** Takes the share's requests of one block. Blocks start anew at each shift of the hot set. */
+  private int takeShareNumbers(long endNumber) {
+    if (nextNumber >= endNumber) {
+      return 0;
+    }
+    long firstNumber = nextNumber - nextNumber % requestsPerShift % BATCH_SIZE;
+    long batchEndNumber = Math.min(endNumber, firstNumber + BATCH_SIZE);
+    int slotCount = 0;
+    for (byte offset : selection.getOffsets(firstNumber, blockEvaluation)) {
+      long number = firstNumber + Byte.toUnsignedInt(offset);
+      if (number >= nextNumber && number < batchEndNumber && (number - nextNumber) % stride == 0) {
+        numbers[slotCount++] = number;
+      }
+    }
+    nextNumber += Math.ceilDiv(batchEndNumber - nextNumber, stride) * stride;
+    return slotCount;
+  }
+
+  private byte[] evaluateBlock(long firstNumber) {
+    Arrays.setAll(numbers, slot -> firstNumber + slot);
+    evaluateRequests(BATCH_SIZE);
+    byte[] offsets = new byte[BATCH_SIZE];
+    int count = 0;
+    for (int slot = 0; slot < BATCH_SIZE; slot++) {
+      offsets[count] = (byte) slot;
+      count += isSentByShare(slot) ? 1 : 0;
+    }
+    return Arrays.copyOf(offsets, count);
+  }
+
+  private void evaluateRequests(int slotCount) {
+    for (int slot = 0; slot < slotCount; slot++) {
+      randoms[slot] = Hashes.computeHash(seed, numbers[slot]);
+      typeIndexes[slot] = types.drawIndex(randoms[slot]);
+      ranks[slot] = drawRank(slot, 0);
+      users[slot] = ranking.getUser(ranks[slot]);
+    }
   }
 
   private boolean isSentByShare(int slot) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.lineal.protocol.Slots;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +58,14 @@ class DistributionTest {
       int site = thread / 2;
       RequestStream stream =
           new RequestStream(
-              workload, DRAW_COUNT, homes, ownership, Share.WHOLE, site, thread % 2, 2);
+              workload,
+              DRAW_COUNT,
+              homes,
+              ownership,
+              new ShareSelection(Share.WHOLE),
+              site,
+              thread % 2,
+              2);
       while (stream.hasBacklog(1_000_000_000)) {
         int requestCount = stream.drawBatch(1_000_000_000);
         for (int index = 0; index < requestCount; index++) {
@@ -85,9 +94,10 @@ class DistributionTest {
     for (int shareIndex = 0; shareIndex < shareCount; shareIndex++) {
       Share share = new Share(shareIndex + 1, shareCount);
       KeyOwnership ownership = new KeyOwnership(workload, share, shareCount);
+      ShareSelection selection = new ShareSelection(share);
       for (int site = 0; site < workload.getSiteCount(); site++) {
         RequestStream stream =
-            new RequestStream(workload, rate, homes, ownership, share, site, 0, 1);
+            new RequestStream(workload, rate, homes, ownership, selection, site, 0, 1);
         while (stream.hasBacklog(1_000_000_000)) {
           counts[shareIndex] += stream.drawBatch(1_000_000_000);
         }
@@ -119,6 +129,40 @@ class DistributionTest {
       assertThat(ownership.streamUsers().map(ownership::findRow).toArray())
           .isEqualTo(IntStream.range(0, expected.length).toArray());
     }
+  }
+
+  @Test
+  void threadsOfAllSharesSendTheRequestsOfOneGeneratorAcrossShifts() throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(1000);
+
+    assertThat(listRequests(workload, 3, 2)).isEqualTo(listRequests(workload, 1, 1));
+  }
+
+  /** Returns the sorted requests of 200 s at 101 a second, drawn in ticks of 0.7 s. */
+  private static List<String> listRequests(Workload workload, int shareCount, int stride) {
+    List<String> requests = new ArrayList<>();
+    for (int number = 1; number <= shareCount; number++) {
+      Share share = new Share(number, shareCount);
+      KeyOwnership ownership = new KeyOwnership(workload, share, shareCount);
+      UserHomes homes = new UserHomes(workload, ownership);
+      ShareSelection selection = new ShareSelection(share);
+      for (int thread = 0; thread < stride * workload.getSiteCount(); thread++) {
+        int site = thread / stride;
+        RequestStream stream =
+            new RequestStream(
+                workload, 101, homes, ownership, selection, site, thread % stride, stride);
+        for (long nanos = 0; nanos < 200_000_000_000L; nanos += 700_000_000) {
+          while (stream.hasBacklog(nanos)) {
+            for (int index = stream.drawBatch(nanos) - 1; index >= 0; index--) {
+              assertThat(stream.getRow(index)).isNotNegative();
+              requests.add(
+                  stream.getScheduledNanos(index) + " " + stream.getUser(index) + " " + site);
+            }
+          }
+        }
+      }
+    }
+    return requests.stream().sorted().toList();
   }
 
   @Test
