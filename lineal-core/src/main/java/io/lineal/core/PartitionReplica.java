@@ -7,7 +7,6 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.health.ReplicaHealth;
-import io.lineal.core.health.RunClock;
 import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
@@ -15,6 +14,7 @@ import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
+import io.lineal.core.partition.SteadyPolicy;
 import io.lineal.core.partition.TombstoneRemover;
 import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
@@ -31,6 +31,8 @@ import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.ShardTicker;
+import io.lineal.core.tick.TickSchedule;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.MutableRead;
@@ -63,6 +65,7 @@ public final class PartitionReplica implements Replica {
   private final MutableRead convertedRead = new MutableRead();
   private final ScanQueue scans;
   private final TombstoneRemover tombstoneRemover;
+  private final SteadyPolicy steadyPolicy;
   private final RoleContext context;
   private Role role;
   private Runnable onRoutingChange = () -> {};
@@ -75,6 +78,7 @@ public final class PartitionReplica implements Replica {
   public PartitionReplica(
       ReplicaSettings settings,
       Scheduler scheduler,
+      ShardTicker ticker,
       Transport transport,
       PartitionLog log,
       RecordStore store,
@@ -84,6 +88,7 @@ public final class PartitionReplica implements Replica {
         new ReplicaRuntime(
             settings,
             scheduler,
+            new TickSchedule(ticker, scheduler, settings.partition()),
             transport,
             new Metrics(),
             new ExpiryClock(scheduler),
@@ -98,6 +103,7 @@ public final class PartitionReplica implements Replica {
     this.standbyReader = new StandbyReader(partition);
     this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
     this.tombstoneRemover = new TombstoneRemover(partition);
+    this.steadyPolicy = new SteadyPolicy(runtime, partition.state());
     this.context =
         new RoleContext(
             partition,
@@ -116,7 +122,8 @@ public final class PartitionReplica implements Replica {
   public void start(Runnable onRoutingChange) {
     this.onRoutingChange = onRoutingChange;
     role.start();
-    runTick();
+    runtime.ticks().start(this::runPeriod);
+    runPeriod();
   }
 
   @Override
@@ -169,6 +176,11 @@ public final class PartitionReplica implements Replica {
 
   private static void refuseRequest(long requestId, Status status, Responder responder) {
     responder.respond(requestId, status, 0, Bytes.EMPTY, 0);
+  }
+
+  @Override
+  public void discard() {
+    runtime.ticks().stop();
   }
 
   @Override
@@ -244,6 +256,7 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handleCommand(SiteCommand command) {
+    runtime.ticks().wake();
     if (command instanceof SiteCommand.Confirm) {
       incarnationGuard.confirmIncarnation();
     } else if (role instanceof Leader leader) {
@@ -294,6 +307,11 @@ public final class PartitionReplica implements Replica {
         describeProblems(condition),
         condition,
         leader == null ? List.of() : leader.getSiteLifecycle().describePrefixes());
+  }
+
+  @Override
+  public long getPosition() {
+    return partition.state().getPosition();
   }
 
   @Override
@@ -428,12 +446,32 @@ public final class PartitionReplica implements Replica {
     return health.isStoreImpaired() && role instanceof Standby standby && standby.hasLeader();
   }
 
-  private void runTick() {
-    if (stopped) {
-      return;
-    }
-    runtime.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
+  /** H6: a steady replica only renews its contacts, unless something needs a tick. */
+  private void runPeriod() {
+    role.startPeriod();
     health.getClock().tick();
+    boolean needsTick = health.poll();
+    needsTick |= steadyPolicy.poll();
+    if (needsTick || runtime.ticks().isTickDue() || role.needsTick() || copyReceiver.isActive()) {
+      runtime.ticks().startTick();
+      runTick();
+      steadyPolicy.finishTick(isSteady());
+    } else {
+      role.poll();
+    }
+  }
+
+  private boolean isSteady() {
+    return announcedReadable
+        && announcedHealthy
+        && !health.isImpaired()
+        && !eligibility.isOnProbation()
+        && partition.state().isServingAllKeys()
+        && !copyReceiver.isActive()
+        && role.isSteady();
+  }
+
+  private void runTick() {
     runtime.expiryClock().tick();
     health.getSiteContacts().forgetSites(partition.state().getMembership().getInactiveSites());
     health.tick(role instanceof Leader, role.getImpairment());
@@ -471,10 +509,12 @@ public final class PartitionReplica implements Replica {
   private void transitionTo(Role next) {
     role.close();
     role = next;
+    runtime.ticks().wake();
     if (onStopped == null) {
       next.start();
     } else if (!stopped) {
       stopped = true;
+      runtime.ticks().stop();
       Runnable callback = onStopped;
       runtime.scheduler().execute(() -> finishStop(callback));
     }

@@ -40,6 +40,9 @@ public interface Replica {
   /** Like {@link #handleRequest}, but allocates nothing if the cache can answer. */
   void handleRead(MutableRead read, Responder responder);
 
+  /** Ends the replica's part in its shard's timer and heartbeats. No other call need succeed. */
+  void discard();
+
   /** Refuses all unanswered reads of clients, because the caller is discarding this replica. */
   void abortReads();
 
@@ -70,6 +73,9 @@ public interface Replica {
   void handleCommand(SiteCommand command);
 
   ReplicaStatus getStatus();
+
+  /** Returns the position of the last applied entry. */
+  long getPosition();
 
   /**
    * N2: returns true if the replica has a checkpoint that is not older than its last copy from its

@@ -31,6 +31,7 @@ class ArchitectureTest {
           "spi",
           "format",
           "message",
+          "tick",
           "partition",
           "health",
           "log",

@@ -9,6 +9,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
+import io.lineal.core.tick.HeartbeatTable;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.net.HostResolver;
@@ -105,6 +106,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
             self,
             shards,
             links,
+            new HeartbeatTable(System::nanoTime, config.partitionCount()),
             controlShard,
             monitor,
             stores,
@@ -209,6 +211,10 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
       requireNonNull(control).handleNodeMessage(node, frame.message());
       return;
     }
+    if (partition == PeerFrame.SHARD_HEARTBEAT) {
+      addHeartbeat(node, frame);
+      return;
+    }
     if (partition < 0 || partition >= config.partitionCount()) {
       throw new MalformedFrameException(
           String.format(
@@ -220,13 +226,24 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     ReplicaRunner replica = replicas.findReplica(partition);
     if (replica != null && !monitor.isCutOneWay(node)) {
       replica.submitMessage(
-          node, decodeMessage(frame), reply -> returnPath.accept(new PeerFrame(partition, reply)));
+          node,
+          decodeMessage(partition, frame),
+          reply -> returnPath.accept(new PeerFrame(partition, reply)));
+    }
+  }
+
+  private void addHeartbeat(int node, PeerFrame frame) {
+    if (!(decodeMessage(/* partition= */ 0, frame) instanceof Message.ShardHeartbeat heartbeat)) {
+      throw new MalformedFrameException("a heartbeat frame has another message");
+    }
+    if (!monitor.isCutOneWay(node)) {
+      environment.heartbeats().addHeartbeat(node, heartbeat);
     }
   }
 
   /** N6: runs on the connection's stack, where an exception closes only that connection. */
-  private Message decodeMessage(PeerFrame frame) {
-    SlotRange slots = SlotRange.ofPartition(frame.partition(), config.partitionCount());
+  private Message decodeMessage(int partition, PeerFrame frame) {
+    SlotRange slots = SlotRange.ofPartition(partition, config.partitionCount());
     try {
       return new MessageValidator(identity.site(), slots).decodeMessage(frame.message());
     } catch (IllegalArgumentException e) {

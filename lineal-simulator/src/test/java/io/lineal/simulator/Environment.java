@@ -16,6 +16,9 @@ final class Environment {
   /** The time that the monotonic clocks of all processes have missed. */
   long suspendedNanos;
 
+  /** H6: true if replicas that start from now on act as on a shard that has many. */
+  boolean allowsSteadyReplicas = Boolean.getBoolean("simulator.steadyReplicas");
+
   private final Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
   private boolean faultsEnabled;
 

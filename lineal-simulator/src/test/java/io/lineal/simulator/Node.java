@@ -14,6 +14,8 @@ import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.HeartbeatTable;
+import io.lineal.core.tick.ShardTicker;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
@@ -37,6 +39,7 @@ final class Node {
   private SimulatedProcess process;
   private SimulatedStore store;
   private PartitionReplica replica;
+  private HeartbeatTable heartbeats;
   private final SequenceVector lostCheckpointCursor;
   private List<Integer> localPlacement;
   private boolean stopping;
@@ -95,6 +98,7 @@ final class Node {
           spendApplyTime();
           Violation.require(replica.getVersionGapCount() == 0, "version gap", "at %s", this);
         });
+    heartbeats = new HeartbeatTable(process::getNanos, /* partitionCount= */ 1);
     PartitionReplica started =
         new PartitionReplica(
             cluster.configuration.createSettings(
@@ -104,6 +108,7 @@ final class Node {
                 environment.random.nextLong(),
                 cluster.getQueueId(site)),
             process,
+            createTicker(),
             new NodeTransport(),
             cluster.getLog(site).connect(process),
             store,
@@ -112,6 +117,15 @@ final class Node {
     replica = started;
     stopping = false;
     process.deliverNow(() -> started.start(this::handleRoutingChange));
+  }
+
+  private ShardTicker createTicker() {
+    Transport transport = new NodeTransport();
+    return new ShardTicker(
+        process,
+        heartbeats,
+        (node, message) -> transport.send(node, Transport.Lane.CONTROL, message),
+        environment.allowsSteadyReplicas ? 1 : ShardTicker.MIN_STEADY_REPLICA_COUNT);
   }
 
   void crash() {
@@ -154,7 +168,13 @@ final class Node {
         reply -> cluster.network.send(this, source, Transport.Lane.CONTROL, reply);
     if (process.isAlive()) {
       cluster.messageObserver.observe(source, this, message);
-      run(target -> target.handleMessage(source.id, decodeMessage(message), returnPath));
+      HeartbeatTable table = heartbeats;
+      Message decoded = decodeMessage(message);
+      if (decoded instanceof Message.ShardHeartbeat heartbeat) {
+        run(_ -> table.addHeartbeat(source.id, heartbeat));
+      } else {
+        run(target -> target.handleMessage(source.id, decoded, returnPath));
+      }
     }
   }
 

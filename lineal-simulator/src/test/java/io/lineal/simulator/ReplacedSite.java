@@ -13,6 +13,7 @@ import io.lineal.core.message.Message.MembershipReply;
 import io.lineal.core.message.Message.MembershipRequest;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.ShardTicker;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -131,6 +132,7 @@ final class ReplacedSite {
             configuration.createSettings(
                 0, cluster.getActiveSites().with(0), id, environment.random.nextLong(), queueId),
             process,
+            ShardTicker.createSingle(process),
             new OneWayTransport(id),
             log.connect(process),
             store,

@@ -38,6 +38,9 @@ final class Simulation {
   private static final int REMOTE_READ_SEED_PERIOD =
       Integer.getInteger("simulator.remoteReadSeedPeriod", 3);
 
+  /** H6: two seeds in this many have steady replicas. It is coprime to the other periods. */
+  private static final int STEADY_SEED_PERIOD = 7;
+
   private final Environment environment;
   private final boolean purgesTombstones;
   private final boolean raisesFormatLevel;
@@ -62,6 +65,7 @@ final class Simulation {
     if (Math.floorMod(seed, PREVIOUS_LEVEL_SEED_PERIOD) == 0) {
       configuration = configuration.withInitialFormatLevel(FormatLevel.PREVIOUS);
     }
+    environment.allowsSteadyReplicas |= Math.floorMod(seed, STEADY_SEED_PERIOD) < 2;
     environment.trace("seed %d: %s", seed, configuration);
     cluster = new Cluster(environment, configuration);
     cluster.formatLevelChecker.setRequiresPreviousLevel(

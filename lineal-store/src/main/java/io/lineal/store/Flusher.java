@@ -29,7 +29,9 @@ final class Flusher {
   private static final int DELTA_COST_DIVISOR = 4;
 
   private static final int BATCH_CELL_COUNT = 16;
-  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Evictions and the cleaner write dirty cells too, which changes the pace. */
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final RecordCache cache;
   private final RecordLog log;
@@ -47,6 +49,11 @@ final class Flusher {
   private int remainingStepBytes;
   private long stepNanos;
   private int stepCellCount;
+
+  /** Is raised to cancel the timer of a pause. */
+  private long pauseNumber;
+
+  private boolean paused;
 
   private record Flush(long deadlineNanos, Runnable onDurable) {}
 
@@ -67,12 +74,36 @@ final class Flusher {
       stepNanos = tasks.getNanos();
       stepCellCount = 0;
       tasks.execute(this::runStep);
+    } else {
+      endPause();
     }
   }
 
   void expediteOldestFlush() {
     if (committingCount == 0 && !flushes.isEmpty()) {
       flushes.set(0, new Flush(stepNanos, flushes.getFirst().onDurable()));
+      endPause();
+    }
+  }
+
+  private void startPause(long durationNanos) {
+    long number = pauseNumber;
+    paused = true;
+    tasks.schedule(
+        durationNanos,
+        () -> {
+          if (number == pauseNumber) {
+            paused = false;
+            runStep();
+          }
+        });
+  }
+
+  private void endPause() {
+    if (paused) {
+      paused = false;
+      pauseNumber++;
+      tasks.execute(this::runStep);
     }
   }
 
@@ -80,7 +111,7 @@ final class Flusher {
     long periodNanos = computeStepPeriodNanos();
     long pauseNanos = periodNanos - (tasks.getNanos() - stepNanos);
     if (pauseNanos > 0) {
-      tasks.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), this::runStep);
+      startPause(Math.min(pauseNanos, MAX_PAUSE_NANOS));
     } else if (!writeBack.canWrite()) {
       tasks.schedule(WriteBack.POLL_NANOS, this::runStep);
     } else {

@@ -23,6 +23,8 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.ShardTicker;
+import io.lineal.core.tick.TickSchedule;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
@@ -320,7 +322,13 @@ final class StoredPartitionTest {
             FormatLevel.CURRENT);
     return Partition.open(
         new ReplicaRuntime(
-            settings, machine, new NoPeers(), new Metrics(), new ExpiryClock(machine), _ -> {}),
+            settings,
+            machine,
+            new TickSchedule(ShardTicker.createSingle(machine), machine, 0),
+            new NoPeers(),
+            new Metrics(),
+            new ExpiryClock(machine),
+            _ -> {}),
         machine.store);
   }
 

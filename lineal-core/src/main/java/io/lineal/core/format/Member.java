@@ -139,6 +139,12 @@ public record Member(
     return phase == Phase.EXPORTING || phase == Phase.REBUILDING;
   }
 
+  boolean isSettled() {
+    return isServing()
+        ? (drain == Drain.NONE || drain == Drain.FINISHED) && takeover.proposedSites().isEmpty()
+        : phase == Phase.REMOVED || phase == Phase.TAKEN_OVER;
+  }
+
   public boolean isSameIncarnation(Member other) {
     return incarnation == other.incarnation && logId == other.logId;
   }

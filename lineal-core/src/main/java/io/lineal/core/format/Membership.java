@@ -116,6 +116,16 @@ public record Membership(
                 : clusterId == 0 && configured.contains(site));
   }
 
+  /** H6: returns false while a procedure needs the sites to exchange their statuses quickly. */
+  public boolean isSettled() {
+    for (Member member : members) {
+      if (member.isKnown() && !member.isSettled()) {
+        return false;
+      }
+    }
+    return clusterId != 0 && !purge.isRoundOpen();
+  }
+
   public boolean isRemovedSite(int site) {
     return site >= 0 && getMember(site).phase() == Member.Phase.REMOVED;
   }

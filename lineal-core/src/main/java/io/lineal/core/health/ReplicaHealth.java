@@ -76,11 +76,20 @@ public final class ReplicaHealth {
     this.peerSites = peerSites;
   }
 
+  /** Runs in each period. H6: returns true if a steady replica must tick in it. */
+  public boolean poll() {
+    storeMonitor.tick();
+    siteContacts.renewContacts();
+    return isStoreImpaired() || !log.isMajorityReachable() || siteContacts.needsTick();
+  }
+
   /** Evaluates the replica. {@code roleImpairment} is what only the current role can observe. */
   public void tick(boolean isLeader, Impairment roleImpairment) {
-    storeMonitor.tick();
     siteContacts.tick();
     boolean isExceeded = siteContacts.isExceededBy(peerSites);
+    if (isExceeded) {
+      runtime.ticks().requestTick();
+    }
     isolated |= leaderIsolation.update(isExceeded && isLeader);
     isolated |= standbyIsolation.update(isExceeded && !isLeader);
     isolated &= !reconnection.update(!isExceeded);

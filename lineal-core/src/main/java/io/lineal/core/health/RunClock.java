@@ -1,6 +1,7 @@
 package io.lineal.core.health;
 
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.tick.ShardTicker;
 import java.time.Duration;
 
 /**
@@ -9,7 +10,7 @@ import java.time.Duration;
  */
 public final class RunClock {
   /** The period of heartbeats, site statuses and timeout checks. */
-  public static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+  public static final long TICK_NANOS = ShardTicker.PERIOD_NANOS;
 
   private static final long MAX_COUNTED_TICK_NANOS = Duration.ofMillis(75).toNanos();
 
@@ -32,7 +33,7 @@ public final class RunClock {
     this.tickNanos = scheduler.getNanos();
   }
 
-  /** Runs first in each tick. */
+  /** Runs once per period, even if the replica does not tick in it. */
   public void tick() {
     long elapsedNanos = scheduler.getNanos() - tickNanos;
     tickNanos += elapsedNanos;

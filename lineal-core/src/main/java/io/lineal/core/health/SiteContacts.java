@@ -8,8 +8,6 @@ import io.lineal.protocol.Limits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -30,9 +28,18 @@ public final class SiteContacts {
   // After a heal, the replicas of a site reconnect at different times.
   private static final long STABLE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private static final long MAX_SEARCH_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int NO_NODE = -1;
+
   private final ReplicaRuntime runtime;
   private final RunClock clock;
-  private final Map<Integer, Integer> leadersBySite = new TreeMap<>();
+
+  /** By site, the node of its leader, or {@link #NO_NODE}. */
+  private final int[] leaderNodes = new int[Limits.MAX_SITE_COUNT];
+
+  /** By site, the monotonic time of the last pong, which shard heartbeats repeat (H6). */
+  private final long[] messageNanos = new long[Limits.MAX_SITE_COUNT];
+
   private final long[] pongNanos;
 
   /**
@@ -55,6 +62,8 @@ public final class SiteContacts {
     Arrays.fill(pongNanos, -TIMEOUT_NANOS);
     runtime.settings().configuredSites().stream().forEach(site -> pongNanos[site] = CONNECT_NANOS);
     Arrays.fill(freshUntilNanos, runtime.getNanos());
+    Arrays.fill(messageNanos, runtime.getNanos() - MAX_SEARCH_NANOS);
+    Arrays.fill(leaderNodes, NO_NODE);
   }
 
   void tick() {
@@ -62,7 +71,11 @@ public final class SiteContacts {
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
       Message ping = new Message.Ping(toggleStartId(runtime.getNanos()));
-      leadersBySite.values().forEach(node -> runtime.send(node, ping));
+      for (int node : leaderNodes) {
+        if (node != NO_NODE) {
+          runtime.send(node, ping);
+        }
+      }
       // E4: a median needs three clocks, so the site's own replicas stand in for other sites.
       if (Integer.bitCount(getStableSites()) < 2) {
         runtime.broadcast(runtime.getSite(), ping);
@@ -70,9 +83,43 @@ public final class SiteContacts {
     }
   }
 
+  /** H6: counts a heartbeat of a leader's shard as a pong, if that shard's node hears this one. */
+  void renewContacts() {
+    for (int site = 0; site < leaderNodes.length; site++) {
+      if (leaderNodes[site] == NO_NODE) {
+        continue;
+      }
+      long heardNanos = freshUntilNanos[site] - FRESH_NANOS;
+      long latestNanos =
+          runtime.ticks().renewTwoWayContact(leaderNodes[site], messageNanos[site], heardNanos);
+      if (latestNanos != heardNanos && isReached(site)) {
+        pongNanos[site] = Math.max(pongNanos[site], clock.getNanos() - RunClock.TICK_NANOS);
+        freshUntilNanos[site] = latestNanos + FRESH_NANOS;
+      }
+    }
+  }
+
+  /** H6: returns true if a ping is due for a site whose heartbeats have recently ended. */
+  boolean needsTick() {
+    for (int site = 0; site < leaderNodes.length; site++) {
+      long silenceNanos = clock.getNanosSince(pongNanos[site]);
+      if (leaderNodes[site] != NO_NODE
+          && silenceNanos >= PING_INTERVAL_NANOS
+          && silenceNanos < MAX_SEARCH_NANOS) {
+        return silenceNanos >= FRESH_NANOS - RunClock.TICK_NANOS
+            || clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS;
+      }
+    }
+    return false;
+  }
+
   /** Stops pinging {@code sites}, so that reaching one of them is no reason to change leaders. */
   public void forgetSites(SiteSet sites) {
-    leadersBySite.keySet().removeIf(sites::contains);
+    for (int site = 0; site < leaderNodes.length; site++) {
+      if (sites.contains(site)) {
+        leaderNodes[site] = NO_NODE;
+      }
+    }
     inactiveSites = sites;
   }
 
@@ -94,7 +141,10 @@ public final class SiteContacts {
   /** A status names the leader of its site, and reaches standbys too. */
   public void handleMessage(int node, Message message) {
     if (message instanceof Message.SiteStatus status) {
-      leadersBySite.put(status.site(), node);
+      if (leaderNodes[status.site()] != node || !isReached(status.site())) {
+        runtime.ticks().requestTick();
+      }
+      leaderNodes[status.site()] = node;
     } else if (message instanceof Message.Ping(long token)) {
       runtime.send(
           node, new Message.Pong(runtime.getSite(), token, runtime.expiryClock().createReading()));
@@ -107,6 +157,7 @@ public final class SiteContacts {
         contactStartNanos[site] = clock.getNanos();
       }
       pongNanos[site] = clock.getNanos();
+      messageNanos[site] = runtime.getNanos();
       freshUntilNanos[site] = runtime.getNanos() + FRESH_NANOS;
     }
   }

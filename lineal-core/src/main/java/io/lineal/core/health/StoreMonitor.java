@@ -33,6 +33,7 @@ final class StoreMonitor {
   private final SustainedCondition recovery;
   private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
   private final Set<CheckpointStep> checkpointSteps = new LinkedHashSet<>();
+  private long firstStepDeadlineNanos = Long.MAX_VALUE;
   private long completedLoadCount;
   private long readCompletionNanos;
   private long changeCount;
@@ -109,6 +110,7 @@ final class StoreMonitor {
     // A paced flush yields to requests, and so can take twice its duration.
     step.deadlineNanos = clock.getNanos() + 2 * durationNanos + CHECKPOINT_TIMEOUT_NANOS;
     checkpointSteps.add(step);
+    updateFirstStepDeadline();
     return step;
   }
 
@@ -117,11 +119,20 @@ final class StoreMonitor {
       CheckpointStep step = checkpointSteps.iterator().next();
       step.deadlineNanos =
           Math.min(step.deadlineNanos, clock.getNanos() + CHECKPOINT_TIMEOUT_NANOS);
+      updateFirstStepDeadline();
     }
   }
 
   void finishCheckpointStep(CheckpointStep step) {
     checkpointSteps.remove(step);
+    updateFirstStepDeadline();
+  }
+
+  private void updateFirstStepDeadline() {
+    firstStepDeadlineNanos = Long.MAX_VALUE;
+    for (CheckpointStep step : checkpointSteps) {
+      firstStepDeadlineNanos = Math.min(firstStepDeadlineNanos, step.deadlineNanos);
+    }
   }
 
   void tick() {
@@ -186,7 +197,7 @@ final class StoreMonitor {
     if (isDiskStalled) {
       return Impairment.WRITES_SLOW;
     }
-    return checkpointSteps.stream().anyMatch(step -> clock.getNanos() >= step.deadlineNanos)
+    return clock.getNanos() >= firstStepDeadlineNanos
         ? Impairment.CHECKPOINT_OVERDUE
         : Impairment.NONE;
   }

@@ -96,6 +96,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   /** Commits {@code changed} with or after the changes that were added before. */
   public void setMembership(Membership changed) {
     membership = changed;
+    runtime.ticks().wake();
     lastChangePosition = nextPosition;
     countItems(1, /* isAwaited= */ true);
   }

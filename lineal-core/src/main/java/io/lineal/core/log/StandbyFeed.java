@@ -1,6 +1,7 @@
 package io.lineal.core.log;
 
 import io.lineal.core.message.Impairment;
+import io.lineal.core.message.Message.Commit;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -40,6 +41,13 @@ public final class StandbyFeed {
   private final BacklogReader backlog;
   private @Nullable StandbyStatus status;
   private long statusNanos;
+
+  /** The arrival of {@link #status}, or of the last shard heartbeat that repeats it (H6). */
+  private long contactNanos;
+
+  /** The last committed position that the standby has been sent. */
+  private long announcedPosition;
+
   private long progressNanos;
   private long pushedPosition;
   private long readyPosition = UNKNOWN;
@@ -69,6 +77,7 @@ public final class StandbyFeed {
     this.backlog = new BacklogReader(replica, log, this::resumePushing);
     this.statusNanos = runtime.getNanos();
     this.leaderPositionAtStatus = state.getPosition();
+    this.contactNanos = statusNanos;
   }
 
   public int getNode() {
@@ -106,12 +115,12 @@ public final class StandbyFeed {
   }
 
   long getSilenceNanos() {
-    return runtime.getNanos() - statusNanos;
+    return runtime.getNanos() - contactNanos;
   }
 
   /** Returns false once the standby has been silent for so long that it must not block trimming. */
   public boolean isLive() {
-    return !runtime.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
+    return !runtime.hasReached(contactNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
   /**
@@ -137,7 +146,7 @@ public final class StandbyFeed {
     return status != null
         && !status.copying()
         && (lagEntries <= MAX_SYNCHRONIZED_LAG_ENTRIES || lagNanos <= MAX_SYNCHRONIZED_LAG_NANOS)
-        && !runtime.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
+        && !runtime.hasReached(contactNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
   /**
@@ -182,7 +191,7 @@ public final class StandbyFeed {
    */
   private boolean isAdvancing() {
     return !isStalled()
-        && !runtime.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
+        && !runtime.hasReached(contactNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
         && !runtime.hasReached(progressNanos + THROTTLE_PROGRESS_TIMEOUT_NANOS);
   }
 
@@ -203,6 +212,23 @@ public final class StandbyFeed {
 
   public long getCheckpointedSequence(int origin) {
     return status == null ? 0 : status.checkpointed().get(origin);
+  }
+
+  /** H6: a steady standby has no backlog, because it wakes as soon as it applies entries late. */
+  void renewContact() {
+    long latestNanos = runtime.ticks().renewContact(node, statusNanos, contactNanos);
+    if (status != null && latestNanos != contactNanos) {
+      contactNanos = latestNanos;
+      throttle.restartLagTimer();
+    }
+  }
+
+  /** H6: lets the standby apply the last entries, which no later push has announced. */
+  void sendCommit() {
+    if (status != null && announcedPosition < state.getPosition()) {
+      announcedPosition = state.getPosition();
+      runtime.send(node, new Commit(epoch, announcedPosition));
+    }
   }
 
   void handleStatus(StandbyStatus latest) {
@@ -227,6 +253,7 @@ public final class StandbyFeed {
         latest.warm()
             && (lagEntries <= MAX_CAUGHT_UP_LAG_ENTRIES || lagNanos <= MAX_CAUGHT_UP_LAG_NANOS);
     statusNanos = runtime.getNanos();
+    contactNanos = statusNanos;
     wasCurrent |= isCurrent();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
@@ -236,7 +263,9 @@ public final class StandbyFeed {
     long addedEntries = state.getPosition() - leaderPositionAtStatus;
     lagEntries = state.getPosition() - standbyPosition;
     lagNanos =
-        lagEntries < addedEntries ? getSilenceNanos() / addedEntries * lagEntries : Long.MAX_VALUE;
+        lagEntries < addedEntries
+            ? (runtime.getNanos() - statusNanos) / addedEntries * lagEntries
+            : Long.MAX_VALUE;
     leaderPositionAtStatus = state.getPosition();
   }
 
@@ -268,6 +297,7 @@ public final class StandbyFeed {
         return;
       }
       runtime.send(node, push);
+      announcedPosition = push.appliedPosition();
       window.add(position, push.entry().length);
       pacer.add(push.entry().length);
       pushedPosition = position;
@@ -299,6 +329,7 @@ public final class StandbyFeed {
   }
 
   void sendHeartbeat() {
+    announcedPosition = state.getPosition();
     long firstRetainedPosition = state.getPosition() + 1 - state.getHistory().getEntryCount();
     runtime.send(
         node,

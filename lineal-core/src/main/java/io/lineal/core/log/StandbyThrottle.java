@@ -87,6 +87,10 @@ final class StandbyThrottle {
         : backlogBytes > maxBacklogBytes || (late && backlogBytes > MIN_LATE_BACKLOG_BYTES);
   }
 
+  void restartLagTimer() {
+    markedNanos = runtime.getNanos();
+  }
+
   void deactivate() {
     active = false;
   }

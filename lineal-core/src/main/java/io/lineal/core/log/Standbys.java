@@ -73,6 +73,14 @@ public final class Standbys {
     appender.getBudget().setAllowance(allowedBytes - appender.getBudget().getAddedBytes());
   }
 
+  public void renewContacts() {
+    feeds.values().forEach(StandbyFeed::renewContact);
+  }
+
+  public void sendCommits() {
+    feeds.values().forEach(StandbyFeed::sendCommit);
+  }
+
   public void pushEntries() {
     feeds.values().forEach(StandbyFeed::pushEntries);
   }

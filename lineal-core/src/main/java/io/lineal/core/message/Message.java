@@ -14,6 +14,7 @@ import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,22 @@ public sealed interface Message {
    * @param stableSites {@link io.lineal.core.health.SiteContacts#getStableSites}
    */
   record KeepAlive(long epoch, long starvationNanos, int stableSites) implements Message {}
+
+  /**
+   * H6, leader to standby: the entries up to {@code position} are committed. A steady leader sends
+   * it between its heartbeats.
+   */
+  record Commit(long epoch, long position) implements Message {}
+
+  /** H6: asks another site's steady leader for a {@link SiteStatus} at once. */
+  record StatusRequest(int site) implements Message {}
+
+  /**
+   * H6: from a shard to a node, on behalf of all the shard's replicas. No replica receives it.
+   *
+   * @param receiving true if the sender's node has recently had a heartbeat from the receiver
+   */
+  record ShardHeartbeat(boolean receiving, BitSet steadyPartitions) implements Message {}
 
   /**
    * Any replica to the leader of another site or to a local replica, which answers with a {@link

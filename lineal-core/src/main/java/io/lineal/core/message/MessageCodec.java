@@ -45,6 +45,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,9 @@ public final class MessageCodec {
   private static final int CALL_PROBE_REPLY = 52;
   private static final int CHANGES_REQUEST = 70;
   private static final int CHANGES_REPLY = 71;
+  private static final int COMMIT = 80;
+  private static final int STATUS_REQUEST = 81;
+  private static final int SHARD_HEARTBEAT = 82;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -118,6 +122,13 @@ public final class MessageCodec {
         output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()).putByte(reply.site());
         reply.cursor().write(output.putBoolean(reply.confirmed()));
         reply.membership().write(output);
+      }
+      case Message.Commit commit ->
+          output.putByte(COMMIT).putLong(commit.epoch()).putLong(commit.position());
+      case Message.StatusRequest request -> output.putByte(STATUS_REQUEST).putByte(request.site());
+      case Message.ShardHeartbeat heartbeat -> {
+        output.putByte(SHARD_HEARTBEAT).putBoolean(heartbeat.receiving());
+        output.putSized(heartbeat.steadyPartitions().toByteArray());
       }
       case Message.Ping ping -> output.putByte(PING).putLong(ping.token());
       case Message.ChangesRequest request -> {
@@ -235,6 +246,10 @@ public final class MessageCodec {
               readBoolean(input),
               SequenceVector.read(input),
               Membership.read(input));
+      case COMMIT -> new Message.Commit(input.getLong(), input.getLong());
+      case STATUS_REQUEST -> new Message.StatusRequest(input.get());
+      case SHARD_HEARTBEAT ->
+          new Message.ShardHeartbeat(readBoolean(input), BitSet.valueOf(readSized(input)));
       case PING -> new Message.Ping(input.getLong());
       case PONG ->
           new Message.Pong(

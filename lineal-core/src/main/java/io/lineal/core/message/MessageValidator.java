@@ -146,7 +146,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.RepairReply reply ->
           checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
       case Message.StandbyStatus status -> checkVectors(status.checkpointed());
+      case Message.StatusRequest request -> checkRemoteSite(request.site());
       case Message.KeepAlive _,
+          Message.Commit _,
+          Message.ShardHeartbeat _,
           Message.Ping _,
           Message.CallProbe _,
           Message.MembershipRequest _,

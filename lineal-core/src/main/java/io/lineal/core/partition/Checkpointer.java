@@ -90,6 +90,7 @@ public final class Checkpointer {
 
   /** Checkpoints the current state as soon as possible. */
   public void requestCheckpoint() {
+    runtime.ticks().requestTick();
     requested = true;
   }
 
@@ -124,6 +125,9 @@ public final class Checkpointer {
       return;
     }
     boolean overdue = requested || computeLogShareSince(completed) >= 1;
+    if (overdue || pending.getLast().wasRequested) {
+      runtime.ticks().requestTick();
+    }
     if (requested || (overdue && !pending.getFirst().flushed)) {
       store.expediteFlush();
     }

@@ -212,7 +212,7 @@ public final class PartitionState {
   }
 
   /** Returns the size of the changes that this process has applied, imports included. */
-  long getAppliedBytes() {
+  public long getAppliedBytes() {
     return appliedBytes;
   }
 

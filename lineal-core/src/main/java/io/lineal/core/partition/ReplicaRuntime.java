@@ -10,6 +10,7 @@ import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.core.spi.Transport.Lane;
+import io.lineal.core.tick.TickSchedule;
 import io.lineal.protocol.Slots;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 public record ReplicaRuntime(
     ReplicaSettings settings,
     Scheduler scheduler,
+    TickSchedule ticks,
     Transport transport,
     Metrics metrics,
     ExpiryClock expiryClock,
@@ -75,7 +77,8 @@ public record ReplicaRuntime(
         switch (message) {
           case Message.StreamBatch _ -> Lane.STREAM;
           // A heartbeat or a handover that overtook pushes would make the standby fetch them again.
-          case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
+          case Message.Push _, Message.Commit _, Message.Heartbeat _, Message.Handover _ ->
+              Lane.STREAM;
           // It refers to the entries that were pushed before it.
           case Message.DigestRequest _ -> Lane.STREAM;
           case Message.CopyPage _, Message.MutationPage _, Message.AuditPage _ -> Lane.COPY;

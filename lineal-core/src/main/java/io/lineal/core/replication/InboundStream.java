@@ -115,6 +115,7 @@ final class InboundStream {
   void restart(RemoteSite newSource) {
     source = newSource;
     subscriptionId++;
+    runtime.ticks().requestTick();
     receivedSequence = getReceivedSequence();
     activityNanos = runtime.getNanos();
     unavailable = false;

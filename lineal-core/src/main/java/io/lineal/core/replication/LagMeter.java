@@ -43,7 +43,7 @@ final class LagMeter {
       sampledSequence = origin.getStatus().cursor().get(origin.getSite());
       sampledMillis =
           runtime.scheduler().getWallMillis()
-              - TimeUnit.NANOSECONDS.toMillis(origin.getSilenceNanos());
+              - TimeUnit.NANOSECONDS.toMillis(origin.getStatusAgeNanos());
     }
     long elapsedNanos = runtime.getNanos() - rateStartNanos;
     if (elapsedNanos >= RATE_INTERVAL_NANOS) {

@@ -90,7 +90,9 @@ final class OutboundStream {
 
   /** Returns true if a new mutation would not reach the subscriber's log promptly. */
   boolean isLagging() {
-    return backlogged || runtime.hasReached(progressNanos + MAX_ACKNOWLEDGEMENT_DELAY_NANOS);
+    return backlogged
+        || runtime.hasReached(
+            progressNanos + MAX_ACKNOWLEDGEMENT_DELAY_NANOS + subscriber.getStatusDelayNanos());
   }
 
   void close() {
@@ -114,6 +116,10 @@ final class OutboundStream {
     }
     // A closed pacer alone is no backlog, since it delays a mutation by only one task.
     backlogged = hasUnsentMutations() && (pacer.isOpen() || !isWindowOpen());
+    if (backlogged
+        || inFlight.getUnacknowledgedBytes() >= subscriber.getStreamFlow().getMessageBytes()) {
+      subscriber.awaitStatus();
+    }
   }
 
   /** Returns false if the next mutation is not at hand yet, or at all. */
@@ -225,6 +231,9 @@ final class OutboundStream {
     window.add(endSequence - 1, mutations.changes().length);
     subscriber.getStreamFlow().recordMessage(sentBytes, inFlight.getUnacknowledgedBytes());
     inFlight.add(endSequence - 1, sentBytes);
+    if (acknowledgedSequence + 1 >= nextSequence && subscriber.getStatusDelayNanos() > 0) {
+      progressNanos = runtime.getNanos(); // H6: the steady subscriber had nothing to acknowledge.
+    }
     nextSequence = endSequence;
     pacer.add(mutations.changes().length);
   }

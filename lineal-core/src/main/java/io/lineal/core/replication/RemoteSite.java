@@ -21,6 +21,10 @@ public final class RemoteSite implements SourceSite {
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long BROADCAST_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long EPOCH_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** H6: outlasts the choice of a relay and the wait for a copy, which follow a site's silence. */
+  private static final long MAX_SEARCH_NANOS = Duration.ofSeconds(15).toNanos();
+
   private static final double MIN_CLOCK_RATE = 0.98;
   private static final int UNKNOWN_NODE = -1;
 
@@ -34,8 +38,13 @@ public final class RemoteSite implements SourceSite {
   private SiteStatus status;
   private int leaderNode = UNKNOWN_NODE;
   private long statusNanos;
+
+  /** The arrival of {@link #status}, or of the last shard heartbeat that repeats it (H6). */
+  private long heardNanos;
+
   private long contactNanos;
   private long broadcastNanos;
+  private boolean statusAwaited;
 
   /** Only an {@code active} site counts as reachable before its first status. */
   RemoteSite(ReplicaRuntime runtime, int site, boolean active) {
@@ -69,6 +78,7 @@ public final class RemoteSite implements SourceSite {
             new RecoveryStatus(SiteSet.EMPTY, false, false, zero, zero, zero),
             new RoundTripProbe(0, 0, 0, 0));
     this.statusNanos = runtime.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
+    this.heardNanos = statusNanos;
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;
   }
@@ -134,7 +144,7 @@ public final class RemoteSite implements SourceSite {
    * The status's age is monotonic time, which a step of the wall clock cannot inflate.
    */
   public long toRemoteNanos(long deadlineNanos) {
-    long ageNanos = getSilenceNanos();
+    long ageNanos = getStatusAgeNanos();
     long remainingNanos = deadlineNanos - runtime.getDeadlineClockNanos();
     return status.clockNanos() + (long) ((ageNanos + remainingNanos) * MIN_CLOCK_RATE);
   }
@@ -200,8 +210,55 @@ public final class RemoteSite implements SourceSite {
     return roundTripMeter.getAverageNanos();
   }
 
+  /** Returns the time since the site's leader last showed that it runs. */
   public long getSilenceNanos() {
+    return runtime.getNanos() - heardNanos;
+  }
+
+  long getStatusAgeNanos() {
     return runtime.getNanos() - statusNanos;
+  }
+
+  /** H6: counts a heartbeat of the leader's shard as a repetition of its last status. */
+  void renewContact() {
+    heardNanos = runtime.ticks().renewContact(leaderNode, statusNanos, heardNanos);
+    if (status.receiving() && heardNanos != statusNanos) {
+      contactNanos = heardNanos;
+    }
+  }
+
+  /** H6: returns true if the site has fallen silent, or has just ended a silence. */
+  boolean needsTick() {
+    long silenceNanos = getSilenceNanos();
+    return silenceNanos > LEADER_SEARCH_DELAY_NANOS
+        && (silenceNanos < MAX_SEARCH_NANOS || isSteady());
+  }
+
+  /** H6: returns true if the site's leader sends a status only once a second, or on request. */
+  boolean isSteady() {
+    return runtime.ticks().isPeerSteady(leaderNode, LEADER_SEARCH_DELAY_NANOS);
+  }
+
+  /** H6: returns for how long a status may have been held back, unless it was awaited. */
+  long getStatusDelayNanos() {
+    return heardNanos - statusNanos;
+  }
+
+  /** H6: makes a status arrive as soon as from a leader that is not steady. */
+  void awaitStatus() {
+    statusAwaited = true;
+  }
+
+  boolean isStatusAwaited() {
+    return statusAwaited;
+  }
+
+  /** Follows this site's status, whose probe the reply then echoes at once. */
+  void requestStatusIfAwaited() {
+    if (statusAwaited && isSteady()) {
+      send(new Message.StatusRequest(runtime.getSite()));
+    }
+    statusAwaited = false;
   }
 
   public boolean isReceiving() {
@@ -220,9 +277,16 @@ public final class RemoteSite implements SourceSite {
     if (isOlder && getSilenceNanos() < EPOCH_RETENTION_NANOS) {
       return false;
     }
+    if (!isReceiving()
+        || latest.catchingUp()
+        || latest.needsWatermark()
+        || latest.needsCheckpoint()) {
+      runtime.ticks().requestTick();
+    }
     status = latest;
     leaderNode = node;
     statusNanos = runtime.getNanos();
+    heardNanos = statusNanos;
     if (latest.receiving()) {
       contactNanos = statusNanos;
     }
@@ -234,6 +298,7 @@ public final class RemoteSite implements SourceSite {
     status = item.status();
     leaderNode = item.node();
     statusNanos = item.receivedNanos();
+    heardNanos = runtime.ticks().renewContact(leaderNode, statusNanos, statusNanos);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.lineal.core.log.Leadership;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StreamBatch;
@@ -270,6 +271,14 @@ public final class Replication {
     trimmer.tick();
     relogger.tick();
     watermarkClock.tick();
+    if (trimmer.isNearlyFull() || watermarkClock.isRequestedLocally()) {
+      runtime.ticks().requestTick();
+    }
+    for (RemoteSite site : sites) {
+      if (importer.isBehind(site)) {
+        runtime.ticks().requestTick();
+      }
+    }
     sites.forEach(site -> lagMetersBySite.get(site.getSite()).tick());
     for (RemoteSite site : remoteSites.getOrigins()) {
       Member member = membership.getPending().getMember(site.getSite());
@@ -280,6 +289,35 @@ public final class Replication {
       } else {
         sendStatus(site);
       }
+    }
+  }
+
+  public void renewContacts() {
+    sites.forEach(RemoteSite::renewContact);
+  }
+
+  /** H6: returns true if this steady leader must tick in the current period. */
+  public boolean needsTick() {
+    for (RemoteSite site : sites) {
+      if (site.needsTick() || site.isStatusAwaited()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** H6: asks the steady leaders of the other sites for their progress. */
+  public void requestStatuses() {
+    for (RemoteSite site : sites) {
+      site.awaitStatus();
+      site.requestStatusIfAwaited();
+    }
+  }
+
+  public void handleStatusRequest(Message.StatusRequest request) {
+    RemoteSite site = getSite(request.site());
+    if (sites.contains(site)) {
+      sendStatus(site);
     }
   }
 
@@ -369,7 +407,8 @@ public final class Replication {
             watermarkClock.isRequestedLocally(),
             membership.getCommitted(),
             createRecoveryStatus(),
-            site.getRoundTripMeter().createProbe()));
+            site.getRoundTripMeter().createProbe(site.isSteady())));
+    site.requestStatusIfAwaited();
   }
 
   /**

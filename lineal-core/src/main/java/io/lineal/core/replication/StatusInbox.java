@@ -34,8 +34,12 @@ public final class StatusInbox {
   }
 
   List<Item> getRecentItems() {
-    return itemsBySite.values().stream()
-        .filter(item -> !runtime.hasReached(item.receivedNanos() + MAX_AGE_NANOS))
-        .toList();
+    return itemsBySite.values().stream().filter(this::isRecent).toList();
+  }
+
+  private boolean isRecent(Item item) {
+    long receivedNanos = item.receivedNanos();
+    return !runtime.hasReached(
+        runtime.ticks().renewContact(item.node(), receivedNanos, receivedNanos) + MAX_AGE_NANOS);
   }
 }

@@ -38,6 +38,7 @@ public final class WatermarkClock {
 
   /** Makes the clocks of all sites advance for a while. */
   public void requestReadings() {
+    runtime.ticks().requestTick();
     requestExpiryNanos = runtime.getNanos() + REQUEST_DURATION_NANOS;
   }
 

@@ -30,6 +30,10 @@ final class CallSchedule {
     this.runtime = runtime;
   }
 
+  boolean isEmpty() {
+    return activeCalls.isEmpty() && parkedCalls.isEmpty();
+  }
+
   void add(Call call) {
     activeCalls.add(call);
   }

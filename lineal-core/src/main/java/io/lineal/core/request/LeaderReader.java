@@ -168,6 +168,10 @@ final class LeaderReader {
     }
   }
 
+  boolean hasParkedReads() {
+    return ring.getSize() > 0;
+  }
+
   void close() {
     while (ring.getSize() > 0) {
       ParkedRead parked = ring.get(0);

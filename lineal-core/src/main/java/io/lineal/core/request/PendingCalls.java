@@ -130,6 +130,14 @@ final class PendingCalls {
     }
   }
 
+  boolean isEmpty() {
+    return schedule.isEmpty();
+  }
+
+  boolean hasSiteWatchers() {
+    return !siteWatchers.isEmpty();
+  }
+
   boolean hasKeyWatchers() {
     return !watchersByKey.isEmpty();
   }

@@ -14,6 +14,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -32,6 +33,7 @@ final class RecordExpirer {
   private final LongSupplier writeIds;
   private final Set<Key> pendingKeys = new HashSet<>();
   private final Map<Key, Call> submittedDeletes = new HashMap<>();
+  private boolean hasBacklog;
 
   RecordExpirer(
       ReplicaView replica, Leadership leadership, PendingCalls calls, LongSupplier writeIds) {
@@ -43,19 +45,25 @@ final class RecordExpirer {
     this.writeIds = writeIds;
   }
 
+  /** Returns true if the last search has left expired records for the next one. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
   void deleteExpiredRecords() {
     int maxCount = MAX_PENDING_COUNT - pendingKeys.size();
     long limitMillis = clock.getDeletionLimitMillis();
     if (maxCount > 0 && !replica.state().isRestoring()) {
-      replica
-          .store()
-          .findExpiredKeys(
-              limitMillis,
-              site -> replica.state().resolveMaster(site) == runtime.getSite(),
-              maxCount)
-          .forEach(
-              key ->
-                  deleteIfExpired(key, millis -> millis <= limitMillis, /* isDeferrable= */ true));
+      List<Key> keys =
+          replica
+              .store()
+              .findExpiredKeys(
+                  limitMillis,
+                  site -> replica.state().resolveMaster(site) == runtime.getSite(),
+                  maxCount);
+      hasBacklog = keys.size() == maxCount;
+      keys.forEach(
+          key -> deleteIfExpired(key, millis -> millis <= limitMillis, /* isDeferrable= */ true));
     }
   }
 

@@ -220,6 +220,16 @@ public final class Router {
     calls.getAll().forEach(this::routeCall);
   }
 
+  /** H6: returns false if a {@link #tick} can wait for that of the steady replica. */
+  public boolean needsTick() {
+    return !calls.isEmpty() || reader.hasParkedReads() || expirer.hasBacklog();
+  }
+
+  /** T5: returns true if a call waits for the progress of other sites. */
+  public boolean isAwaitingSites() {
+    return calls.hasSiteWatchers();
+  }
+
   public void tick() {
     calls.getTimer().readClock();
     reader.tick();

@@ -82,7 +82,7 @@ public final class Eligibility {
     promotableNanos = runtime.getNanos() + handoverPenaltyNanos;
   }
 
-  boolean isOnProbation() {
+  public boolean isOnProbation() {
     return remainingProbationNanos > 0;
   }
 

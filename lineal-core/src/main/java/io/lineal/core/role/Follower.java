@@ -45,7 +45,9 @@ final class Follower {
   private @Nullable LeaderCopy copy;
   private long pushRestartCount;
   private long unacknowledgedBytes;
+  private long polledPosition;
   private boolean lacksImports;
+  private boolean applyLate;
   private boolean closed;
 
   Follower(RoleContext context, int leaderNode, long epoch) {
@@ -64,6 +66,21 @@ final class Follower {
 
   boolean isLagging() {
     return lagTimer.isLagging();
+  }
+
+  boolean isSteady() {
+    return !isCopying() && !lacksImports && !isApplyLate();
+  }
+
+  /** H6: returns true if an entry that was submitted before the last period is not applied. */
+  boolean isApplyLate() {
+    return applyLate;
+  }
+
+  /** Runs once per period. */
+  void sampleApplyProgress() {
+    applyLate = partition.state().getPosition() < polledPosition;
+    polledPosition = applier.getSubmittedPosition();
   }
 
   long getEpoch() {
@@ -110,6 +127,7 @@ final class Follower {
     if (heartbeat.pushRestartCount() == pushRestartCount
         && heartbeat.pushedPosition() != getReceivedPosition()) {
       pushRestartCount++;
+      runtime.ticks().requestTick();
     }
     boolean isBeyondHistory = getReceivedPosition() + 1 < heartbeat.firstRetainedPosition();
     // A copy that has consumed no page starts again if its target is beyond the leader's history.
@@ -135,6 +153,7 @@ final class Follower {
     }
     if (!own.cursor().covers(heartbeat.applied().cursor())) {
       lacksImports = true;
+      runtime.ticks().wake();
     } else if (partition.state().isServingAllKeys()
         && heartbeat.standbyStartId() == runtime.settings().startId()
         && heartbeat.readyPosition() >= 0) {
@@ -183,7 +202,7 @@ final class Follower {
     return copy != null;
   }
 
-  private void submitCommitted(long committedPosition) {
+  void submitCommitted(long committedPosition) {
     while (!isCopying()
         && !uncommitted.isEmpty()
         && applier.getSubmittedPosition() < committedPosition) {
@@ -210,6 +229,7 @@ final class Follower {
     uncommitted.clear();
     lacksImports = false;
     pushRestartCount++;
+    runtime.ticks().wake();
     copy = new LeaderCopy(partition.state().getProgress().cursor(), target);
     context.copyReceiver().start(copy, /* maxRangeCount= */ 1);
     sendStatus();

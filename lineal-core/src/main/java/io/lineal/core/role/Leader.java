@@ -141,6 +141,9 @@ public final class Leader implements Role, Appender.Listener {
     siteLifecycle.tick();
     replication.tick();
     router.tick();
+    if (router.isAwaitingSites()) {
+      replication.requestStatuses();
+    }
     rebalanceLeadership();
     if (phase == LeaderPhase.ACTIVE && writer.needsNewEpoch()) {
       startHandoverTo(runtime.settings().node());
@@ -149,8 +152,38 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   @Override
+  public void startPeriod() {
+    standbys.renewContacts();
+    replication.renewContacts();
+  }
+
+  @Override
+  public boolean isSteady() {
+    return phase == LeaderPhase.ACTIVE
+        && !replication.getMembership().isChangePending()
+        && partition.state().getMembership().isSettled();
+  }
+
+  @Override
+  public boolean needsTick() {
+    return replication.needsTick();
+  }
+
+  @Override
+  public void poll() {
+    standbys.sendCommits();
+    if (router.needsTick()) {
+      router.tick();
+    }
+    if (router.isAwaitingSites()) {
+      replication.requestStatuses();
+    }
+  }
+
+  @Override
   public void handleMessage(int node, Message message) {
     switch (message) {
+      case Message.StatusRequest request -> replication.handleStatusRequest(request);
       case Message.StreamBatch batch -> replication.handleBatch(batch);
       case Message.Forward forward -> router.handleForward(node, forward);
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
@@ -283,6 +316,7 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void startHandoverTo(int node) {
+    runtime.ticks().wake();
     successor = node;
     phase =
         switch (phase) {

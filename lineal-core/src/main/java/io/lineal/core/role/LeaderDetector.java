@@ -42,6 +42,12 @@ final class LeaderDetector {
   private long tailGrowthNanos;
   private long tail = UNKNOWN_TAIL;
   private long leaderStarvationNanos;
+
+  /** On the monotonic clock: the leader's last message, and the last heartbeat that repeats it. */
+  private long messageNanos;
+
+  private long renewalNanos;
+
   private int watchedNode = NO_NODE;
   private boolean exited;
   private boolean tailGrew;
@@ -57,7 +63,26 @@ final class LeaderDetector {
 
   void handleLeader(int node) {
     watchedNode = node;
+    messageNanos = runtime.getNanos();
+    renewalNanos = messageNanos;
     restartTimeout();
+  }
+
+  /** H6: counts a new heartbeat of the leader's shard like a message of the leader. */
+  void renewContact() {
+    if (watchedNode == NO_NODE || exited) {
+      return;
+    }
+    long latestNanos = runtime.ticks().renewContact(watchedNode, messageNanos, renewalNanos);
+    if (latestNanos != renewalNanos && contactNanos <= clock.getNanos()) {
+      renewalNanos = latestNanos;
+      restartTimeout();
+    }
+  }
+
+  /** Returns true from when the silence of the leader must be examined in every period. */
+  boolean isLeaderLate() {
+    return getSilenceNanos() >= TAIL_PROBE_DELAY_NANOS;
   }
 
   void handleKeepAlive(int node, KeepAlive keepAlive) {
@@ -94,7 +119,7 @@ final class LeaderDetector {
     if (!context.log().isMajorityReachable()) {
       queueLossNanos = clock.getNanos();
     }
-    if (!exited && getSilenceNanos() >= TAIL_PROBE_DELAY_NANOS) {
+    if (!exited && isLeaderLate()) {
       long probedContactNanos = contactNanos;
       context.log().probeTail(latest -> handleTail(probedContactNanos, latest));
     }

@@ -9,6 +9,22 @@ public sealed interface Role permits Standby, Recovery, TrimmedLogRecovery, Lead
 
   void tick();
 
+  /** H6: runs first in each period, and counts the peers' shard heartbeats as their messages. */
+  default void startPeriod() {}
+
+  /** H6: returns true if nothing of this role is in progress. Runs after each tick. */
+  default boolean isSteady() {
+    return false;
+  }
+
+  /** H6: returns true if this steady role has observed something that only a tick handles. */
+  default boolean needsTick() {
+    return true;
+  }
+
+  /** H6: runs in each period in which the replica does not tick. */
+  default void poll() {}
+
   void handleMessage(int node, Message message);
 
   /** Returns an impairment that only this role can observe. */

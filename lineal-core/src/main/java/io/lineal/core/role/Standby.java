@@ -113,8 +113,32 @@ public final class Standby implements Role {
   }
 
   @Override
+  public void startPeriod() {
+    detector.renewContact();
+    if (follower != null) {
+      follower.sampleApplyProgress();
+    }
+  }
+
+  @Override
+  public boolean isSteady() {
+    return follower != null && follower.isSteady() && hasLeader() && !expectsHandover();
+  }
+
+  @Override
+  public boolean needsTick() {
+    return follower == null || opening || detector.isLeaderLate() || follower.isApplyLate();
+  }
+
+  @Override
   public void handleMessage(int node, Message message) {
     switch (message) {
+      case Message.Commit commit -> {
+        Follower current = followLeader(node, commit.epoch());
+        if (current != null) {
+          current.submitCommitted(commit.position());
+        }
+      }
       case Push push -> {
         Follower current = followLeader(node, push.epoch());
         if (current != null) {
@@ -193,6 +217,7 @@ public final class Standby implements Role {
       eligibility.setProblem(
           eligibility.isReadable() ? "" : "catching up with the partition's leader");
       follower = new Follower(context, node, epoch);
+      runtime.ticks().wake();
       follower.sendStatus();
     }
     return follower;

@@ -70,6 +70,14 @@ public interface Scheduler extends Executor {
     execute(task);
   }
 
+  /**
+   * Runs {@code task} inside this call, as a task of this scheduler: not if the replica has
+   * stopped, and an exception stops only this replica. Only for the owner thread.
+   */
+  default void runInline(Runnable task) {
+    task.run();
+  }
+
   void schedule(long delayNanos, Runnable task);
 
   /** Like {@link #schedule}, for a task that must coincide with those of other replicas. */

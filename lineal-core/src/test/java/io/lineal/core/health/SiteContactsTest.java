@@ -13,6 +13,8 @@ import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.ShardTicker;
+import io.lineal.core.tick.TickSchedule;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
@@ -77,7 +79,13 @@ class SiteContactsTest {
     ReplicaProcess(long startId) {
       ReplicaRuntime runtime =
           new ReplicaRuntime(
-              createSettings(startId), this, this, new Metrics(), expiryClock, _ -> {});
+              createSettings(startId),
+              this,
+              new TickSchedule(ShardTicker.createSingle(this), this, 0),
+              this,
+              new Metrics(),
+              expiryClock,
+              _ -> {});
       contacts = new SiteContacts(runtime, runClock);
     }
 

@@ -29,6 +29,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -78,6 +79,10 @@ class MessageCodecTest {
 
   private List<Message> createVersion6Messages() {
     return List.of(
+        new Message.Commit(drawLong(), drawLong()),
+        new Message.StatusRequest(drawSite()),
+        new Message.ShardHeartbeat(
+            random.nextBoolean(), BitSet.valueOf(new long[] {drawLong(), drawLong()})),
         new Message.ChangesRequest(drawSite(), drawLong(), drawLong(), drawLong(), drawVector()),
         new Message.ChangesReply(
             drawSite(),

@@ -14,6 +14,8 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.ShardTicker;
+import io.lineal.core.tick.TickSchedule;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
@@ -131,6 +133,7 @@ class RecordsDerivationTest {
         new ReplicaRuntime(
             createSettings(),
             scheduler,
+            new TickSchedule(ShardTicker.createSingle(scheduler), scheduler, 0),
             createStub(Transport.class, (_, _, _) -> List.of()),
             new Metrics(),
             clock,

@@ -13,6 +13,9 @@ public record PeerFrame(int partition, byte[] message) implements Frame {
   /** The message is the sender's identity, which precedes every other {@link PeerFrame}. */
   public static final int GREETING = -2;
 
+  /** The message is a shard's heartbeat, which the receiver's control thread records. */
+  public static final int SHARD_HEARTBEAT = -3;
+
   /** The bytes of the frame before the message. */
   public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Short.BYTES;
 

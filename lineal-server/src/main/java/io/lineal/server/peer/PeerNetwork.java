@@ -132,7 +132,7 @@ public final class PeerNetwork {
   }
 
   int getTargetShard(StorageNodeConfig node, int partition) {
-    return partition == PeerFrame.NODE
+    return partition == PeerFrame.NODE || partition == PeerFrame.SHARD_HEARTBEAT
         ? HelloFrame.CONTROL_SHARD
         : receiver
             .getPlacement()

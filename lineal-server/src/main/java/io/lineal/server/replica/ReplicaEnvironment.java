@@ -9,10 +9,14 @@ import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.Transport;
+import io.lineal.core.tick.HeartbeatTable;
+import io.lineal.core.tick.ShardTicker;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.queue.LogProvider;
 import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.net.Shard;
@@ -43,6 +47,7 @@ public record ReplicaEnvironment(
     StorageNodeConfig self,
     List<Shard> shards,
     List<PeerLinks> links,
+    HeartbeatTable heartbeats,
     Shard controlShard,
     SiteMonitor monitor,
     StoreEngine stores,
@@ -64,6 +69,25 @@ public record ReplicaEnvironment(
 
   PartitionTransport createTransport(int partition, int shardIndex) {
     return new PartitionTransport(partition, links.get(shardIndex), monitor);
+  }
+
+  /** Only for the thread of that shard. */
+  ShardTicker getTicker(int shardIndex) {
+    Shard shard = shards.get(shardIndex);
+    return shard.getShared(
+        ShardTicker.class,
+        () ->
+            new ShardTicker(
+                new ShardScheduler(shard),
+                heartbeats,
+                (node, message) ->
+                    links
+                        .get(shardIndex)
+                        .send(
+                            node,
+                            Transport.Lane.CONTROL,
+                            new PeerFrame(PeerFrame.SHARD_HEARTBEAT, message)),
+                ShardTicker.MIN_STEADY_REPLICA_COUNT));
   }
 
   /** Blocks while the files are opened. */

@@ -95,7 +95,7 @@ public final class ReplicaRunner {
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler, shard));
     this.store = environment.openStore(partition, shardIndex, scheduler, this::terminateReplica);
     try {
-      this.replica = CompletableFuture.supplyAsync(this::createReplica, shard).join();
+      this.replica = CompletableFuture.supplyAsync(() -> createReplica(shardIndex), shard).join();
     } catch (CompletionException e) {
       shard.execute(store::close);
       throw new IOException("cannot load the checkpoint: " + e.getCause(), e);
@@ -110,10 +110,11 @@ public final class ReplicaRunner {
             this::getMaxPageBytes);
   }
 
-  private Replica createReplica() {
+  private Replica createReplica(int shardIndex) {
     return new PartitionReplica(
         environment.createSettings(partition),
         scheduler,
+        environment.getTicker(shardIndex),
         transport,
         log,
         store,
@@ -274,7 +275,7 @@ public final class ReplicaRunner {
       return;
     }
     scanAborts.add(abort);
-    scheduler.runGuarded(
+    scheduler.runInline(
         () ->
             handler.accept(
                 answer -> {
@@ -285,13 +286,14 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. */
   public void submitMessage(int node, Message message, Consumer<byte[]> returnPath) {
-    Runnable task = () -> scheduler.runGuarded(() -> handleMessage(node, message, returnPath));
+    Runnable task = () -> scheduler.runInline(() -> handleMessage(node, message, returnPath));
     shard.dispatch(isReplication(message) ? () -> shard.runAfterReplies(task) : task);
   }
 
   /** Returns true for the messages of the stream lane, which stay in order among themselves. */
   private static boolean isReplication(Message message) {
     return message instanceof Message.Push
+        || message instanceof Message.Commit
         || message instanceof Message.StreamBatch
         || message instanceof Message.Heartbeat
         || message instanceof Message.Handover
@@ -355,7 +357,7 @@ public final class ReplicaRunner {
   }
 
   private void recordPosition() {
-    environment.queue().recordCommitted(partition, replica.getStatus().position());
+    environment.queue().recordCommitted(partition, replica.getPosition());
     scheduler.schedule(POSITION_RECORD_PERIOD.toNanos(), this::recordPosition);
   }
 
@@ -417,6 +419,7 @@ public final class ReplicaRunner {
       return;
     }
     scheduler.stop();
+    replica.discard();
     try {
       environment.publishState(ReplicaState.createUnavailable(partition));
       abortReads();

@@ -39,25 +39,31 @@ final class ReplicaScheduler implements SystemScheduler {
 
   @Override
   public void execute(Runnable task) {
-    shard.deferFromAnyThread(() -> runGuarded(task));
+    shard.deferFromAnyThread(() -> runInline(task));
   }
 
   @Override
   public void executeInBackground(Runnable task) {
-    shard.deferToBackground(() -> runGuarded(task));
+    shard.deferToBackground(() -> runInline(task));
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    shard.runAfter(delayNanos, () -> runGuarded(task));
+    Runnable guarded = () -> runInline(task);
+    if (delayNanos >= CoarseTimers.MIN_DELAY_NANOS && shard.inEventLoop()) {
+      getShared(CoarseTimers.class, () -> new CoarseTimers(shard)).addTimer(delayNanos, guarded);
+    } else {
+      shard.runAfter(delayNanos, guarded);
+    }
   }
 
   @Override
   public void scheduleExactly(long delayNanos, Runnable task) {
-    shard.runExactlyAfter(delayNanos, () -> runGuarded(task));
+    shard.runExactlyAfter(delayNanos, () -> runInline(task));
   }
 
-  void runGuarded(Runnable task) {
+  @Override
+  public void runInline(Runnable task) {
     if (stopped) {
       return;
     }

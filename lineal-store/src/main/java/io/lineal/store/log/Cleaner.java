@@ -14,10 +14,14 @@ import java.util.List;
 public final class Cleaner implements SegmentWalk.Visitor {
   private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** The poll period of a store that has not changed for {@link #IDLE_DELAY_NANOS}. */
+  /** The poll period of a store that has had few changes for {@link #IDLE_DELAY_NANOS}. */
   private static final long IDLE_POLL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long IDLE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A lower rate, as in each of a node's many partitions, fills little of a segment per poll. */
+  private static final int MIN_BUSY_CHANGES_PER_SECOND = 1000;
+
   private static final long DAMAGE_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** Under load a segment fills sooner, and its commit frees the retired ones. */
@@ -43,7 +47,8 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private final SegmentWalk walk;
   private long stepNanos;
   private long urgencyNanos;
-  private long changeCount = -1;
+  private long changeCount;
+  private long pollNanos;
   private long changeNanos;
 
   public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache, Duration maxSegmentAge) {
@@ -53,6 +58,8 @@ public final class Cleaner implements SegmentWalk.Visitor {
     this.policy = new CleaningPolicy(log, tasks, maxSegmentAge);
     this.walk = new SegmentWalk(log, tasks, cache, this, STEP_ITEM_COUNT);
     stepNanos = tasks.getNanos();
+    pollNanos = stepNanos;
+    changeNanos = stepNanos;
   }
 
   public void start() {
@@ -172,11 +179,14 @@ public final class Cleaner implements SegmentWalk.Visitor {
   }
 
   private boolean isIdle() {
-    if (changeCount != log.getChangeCount()) {
-      changeCount = log.getChangeCount();
-      changeNanos = tasks.getNanos();
+    long nowNanos = tasks.getNanos();
+    long elapsedMillis = Duration.ofNanos(nowNanos - pollNanos).toMillis();
+    if ((log.getChangeCount() - changeCount) * 1000 > MIN_BUSY_CHANGES_PER_SECOND * elapsedMillis) {
+      changeNanos = nowNanos;
     }
-    return tasks.getNanos() - changeNanos > IDLE_DELAY_NANOS;
+    changeCount = log.getChangeCount();
+    pollNanos = nowNanos;
+    return nowNanos - changeNanos > IDLE_DELAY_NANOS;
   }
 
   private List<Segment> listCandidates() {
