@@ -33,6 +33,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Catch-up under live load](catch-up.md)
 - [Catch-up: what limits it, and what it costs the other sites](catch-up-at-size.md)
 - [Pacing a catch-up](catch-up-pacing.md)
+- [Replay, and credits between sites](replay-and-credits.md)
 - [Restarting and rebuilding a node whose data exceeds its memory](restart-and-rebuild.md)
 - [Rebuilding a replica on another node](substitute-replicas.md)
 - [The runs behind the figures for failures](failure-runs.md)

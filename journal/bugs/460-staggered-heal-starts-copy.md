@@ -19,6 +19,7 @@ The fix of [bug 92](092-waits-and-needless-copies.md) deferred the copy until th
 
 **Cost.** A site that needs a copy because an origin stays unreachable starts it 6 s after the relay's report, even if the origin has been down for long. A new leader starts the timeout again.
 
-**What stays.** An origin whose link heals more than 6 s after the relay's still causes a copy. A stream asks one relay, although another one's history could be longer.
+**What stays.** A relay [now reads its log](../replay-and-credits.md) after all, and reports what that lacks as unavailable. An origin whose link heals more than 6 s after that report still causes a copy.
+A stream asks one relay, although another one's log could be longer.
 
-**Test.** `StaggeredHealScenarioTest`, with five sites. Three of its tests fail without the fix. The other two show that the wait ends if the origin stays unreachable, also with an intermittent relay.
+**Test.** `StaggeredHealScenarioTest`, with five sites. Its cuts last until the relays have trimmed their logs. Three of its tests failed without the fix. Two others show that the wait ends if the origin stays unreachable, also with an intermittent relay.

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 /** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
 final class Importer {
   private static final int QUANTUM_BYTES = 64 << 10;
-  private static final int RETURNING_TURN_BYTES = 4 * QUANTUM_BYTES;
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
 
   private final ReplicaView replica;
@@ -138,27 +137,13 @@ final class Importer {
     int turnBytes = Math.min(commitLog.getCatchUpCapacityBytes(), QUANTUM_BYTES);
     boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(turnBytes);
     commitLog.appendCatchUpEntryIfFull();
-    int streamBytes = computeStreamTurnBytes();
     for (InboundStream stream : streams) {
-      imported |= !areStreamsPaused() && stream.importMutations(streamBytes);
+      imported |= !areStreamsPaused() && stream.importMutations(turnBytes);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {
       importChanges();
     }
-  }
-
-  /**
-   * X7: a busy thread runs turns at a fixed rate. A site that lags several origins is the one that
-   * returned, so its turns are larger than those of the sites that import only its backlog.
-   */
-  private int computeStreamTurnBytes() {
-    int backlogCount = (int) streams.stream().filter(InboundStream::isBehind).count();
-    int turnBytes =
-        backlogCount > 1
-            ? Math.max(RETURNING_TURN_BYTES / backlogCount, QUANTUM_BYTES)
-            : QUANTUM_BYTES;
-    return Math.min(commitLog.getCatchUpCapacityBytes(), turnBytes);
   }
 
   /**
