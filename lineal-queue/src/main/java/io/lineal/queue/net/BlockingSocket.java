@@ -12,6 +12,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.nio.channels.SocketChannel;
 
 /** The socket of a channel that has left its event loop, in blocking mode. Buffers are direct. */
@@ -92,7 +93,11 @@ interface BlockingSocket {
 
     @Override
     public void shutDown() throws IOException {
-      socket.shutdown();
+      try {
+        socket.shutdown();
+      } catch (NotYetConnectedException e) {
+        throw new IOException("the peer has reset the connection", e);
+      }
     }
 
     @Override

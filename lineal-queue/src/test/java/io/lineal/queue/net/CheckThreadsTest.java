@@ -148,4 +148,14 @@ final class CheckThreadsTest {
 
     assertThat(peer.getInputStream().read()).isEqualTo(-1);
   }
+
+  @Test
+  void closesAConnectionThatThePeerHasReset() throws Exception {
+    peer.setSoLinger(true, 0);
+    peer.close();
+
+    assertThat(channel.closeFuture().await(60, SECONDS)).isTrue();
+    threads.closeSilentConnections();
+    threads.closeSilentConnections();
+  }
 }
