@@ -3,13 +3,25 @@ package io.lineal.core;
 /**
  * O1: divides one replica's share of the heap among everything that grows with the load. Each limit
  * may be exceeded by one request or message, so that the largest record passes any limit.
+ *
+ * @param shardBytes the shares of all replicas on the same thread
  */
-public record MemoryLimits(long totalBytes) {
+public record MemoryLimits(long totalBytes, long shardBytes) {
   /**
    * A stream carries this per round trip and status, which limits an import
    * (journal/import-speed.md).
    */
   public static final int MAX_STREAM_BYTES = 12 << 20;
+
+  /** Creates the limits of a replica that has its thread to itself. */
+  public MemoryLimits(long totalBytes) {
+    this(totalBytes, totalBytes);
+  }
+
+  /** Returns the limits up to which a shard's leaders, about half of its replicas, may borrow. */
+  public MemoryLimits getLeaderPool() {
+    return new MemoryLimits(Math.max(totalBytes, shardBytes / 2));
+  }
 
   /** Returns the limit on the requests of unanswered writes, local or forwarded. */
   public long getWriteCallBytes() {

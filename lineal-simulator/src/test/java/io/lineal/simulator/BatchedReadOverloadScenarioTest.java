@@ -35,11 +35,6 @@ class BatchedReadOverloadScenarioTest extends ScriptedScenario {
 
   @Test
   void readsOfAnUnchangedRecordAreNotLimitedByTheForwardRate() {
-    // R8: reads are forwarded, and the excess is refused, until a first batch is confirmed.
-    submitRead();
-    environment.loop.runFor(SECOND);
-    readCountsByStatus.clear();
-
     int readCount = 30 * CAPACITY_PER_SECOND;
     for (int index = 0; index < readCount; index++) {
       submitRead();

@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** O7: site 1 forwards more writes in one burst than site 0 can take within their timeout. */
 class WriteBurstScenarioTest extends ScriptedScenario {
@@ -42,13 +41,10 @@ class WriteBurstScenarioTest extends ScriptedScenario {
     assertThat(countsByStatus).doesNotContainKey(Status.UNKNOWN);
   }
 
-  /** The master takes 100 writes within their timeout, and the sender's first window has 256. */
+  /** Bug 95: the master takes 100 writes within their timeout. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 95: writes expire at a master that cannot take 256 within their timeout",
-      withExceptions = AssertionError.class)
   void writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout() {
-    Map<Status, Integer> countsByStatus = runSetUp(this::submitBurstWithDefaultTimeout);
+    Map<Status, Integer> countsByStatus = submitBurstWithDefaultTimeout();
 
     assertThat(countsByStatus).doesNotContainKey(Status.UNKNOWN);
   }

@@ -51,8 +51,8 @@ final class Call extends IntrusiveList.Node<Call> {
   /** Only {@link PendingCalls} changes it. */
   CallState state = CallState.POLLING;
 
-  /** True while {@link CallSchedule} keeps the call from the ticks before {@link #wakeNanos}. */
-  boolean parked;
+  /** Set while {@link CallSchedule} keeps the call from the ticks before {@link #wakeNanos}. */
+  @Nullable IntrusiveList<Call> parkedList;
 
   long wakeNanos;
 
@@ -78,6 +78,12 @@ final class Call extends IntrusiveList.Node<Call> {
 
   /** Set while the call has been forwarded, or could be again. */
   @Nullable Forwarding forwarding;
+
+  /** O7: set from {@link #forwardNanos} on, when the call was admitted for its first attempt. */
+  ForwardWindows.@Nullable Window forwardWindow;
+
+  long forwardNanos;
+  long forwardCount;
 
   /** R7: the site to which this read has been sent in a batch, if any. */
   int batchSite = NO_SITE;
@@ -105,8 +111,10 @@ final class Call extends IntrusiveList.Node<Call> {
     boolean inFlight;
     boolean needsCopy;
 
-    /** O7: the result of {@link ForwardLimiter#recordAttempt}. */
+    /** O7: the result of {@link ForwardWindows#recordAttempt}. */
     long number;
+
+    int attemptCount;
 
     /** This site's version of the record when the attempt was sent. */
     long localVersion;
@@ -127,6 +135,10 @@ final class Call extends IntrusiveList.Node<Call> {
 
   Key getKey() {
     return request.key();
+  }
+
+  Object getClient() {
+    return responder.getClient();
   }
 
   int getMemoryBytes() {

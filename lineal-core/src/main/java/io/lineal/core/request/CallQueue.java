@@ -1,68 +1,209 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * O2: the calls that wait for capacity, in arrival order. A short shortage delays them, which slows
- * their clients. A long one refuses them, well before their deadline.
+ * O2: the calls that wait for capacity, where they can still be refused. Each client has a queue in
+ * arrival order, and the clients take turns by bytes.
+ *
+ * <p>A burst or a stall only delays calls. A client is <b>overloading</b> once its calls keep
+ * arriving behind a queue that advances too slowly. Its queue is then kept short, and the excess
+ * refused (journal/admission.md).
  */
 final class CallQueue {
   /** Is below the reply timeout of {@link Forwarder}, so a waiting write is not forwarded again. */
-  private static final long MAX_WAIT_NANOS = Duration.ofMillis(400).toNanos();
+  static final long MAX_BURST_WAIT_NANOS = Duration.ofMillis(400).toNanos();
 
-  private final ReplicaRuntime runtime;
-  private final PendingCalls calls;
-  private final BooleanSupplier hasCapacity;
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private boolean resuming;
+  static final long MAX_OVERLOAD_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** An overload has ended after this time without a refusal. */
+  static final long OVERLOAD_HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final int TURN_BYTES = 16 << 10;
+
+  /** What the queue needs from the leader's calls. */
+  interface Calls {
+    /** Returns the time on the deadline clock. */
+    long readClock();
+
+    void suspend(Call call, WaitCause cause);
+
+    void resume(Call call);
+
+    /** Ends a suspended call with {@link Status#OVERLOADED}. */
+    void refuseSuspended(Call call);
+  }
 
   private record Waiter(Call call, long startNanos) {}
 
-  CallQueue(ReplicaRuntime runtime, PendingCalls calls, BooleanSupplier hasCapacity) {
-    this.runtime = runtime;
+  private static final class Client {
+    final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    long waitingBytes;
+    long creditBytes = TURN_BYTES;
+    long refusalNanos;
+    boolean overloading;
+    boolean inRotation;
+  }
+
+  private final Calls calls;
+  private final WaitCause cause;
+  private final long maxClientBytes;
+  private final BooleanSupplier hasCapacity;
+  private final Map<Object, Client> clients = new HashMap<>();
+  private final ArrayDeque<Client> rotation = new ArrayDeque<>();
+  private int waiterCount;
+
+  /** When the first call left since the queue was last empty. An earlier wait was for a stall. */
+  private long advanceNanos;
+
+  private long stageLatencyNanos;
+  private boolean hasAdvanced;
+  private boolean resuming;
+
+  /** A client whose waiting calls hold {@code maxClientBytes} is overloading at once. */
+  CallQueue(Calls calls, WaitCause cause, long maxClientBytes, BooleanSupplier hasCapacity) {
     this.calls = calls;
+    this.cause = cause;
+    this.maxClientBytes = maxClientBytes;
     this.hasCapacity = hasCapacity;
   }
 
   /** Returns true if {@code call} may proceed. Otherwise it is routed again or refused later. */
   boolean admitOrEnqueue(Call call) {
-    if ((resuming || waiters.isEmpty()) && hasCapacity.getAsBoolean()) {
+    if ((resuming || waiterCount == 0) && hasCapacity.getAsBoolean()) {
       return true;
     }
-    calls.suspend(call, WaitCause.QUEUEING);
-    waiters.add(new Waiter(call, runtime.getNanos()));
+    long nowNanos = calls.readClock();
+    Client client = clients.computeIfAbsent(call.getClient(), _ -> new Client());
+    if (hasStandingQueue(client, nowNanos) || client.waitingBytes >= maxClientBytes) {
+      client.overloading = true;
+      client.refusalNanos = nowNanos;
+    }
+    refuseLateCalls(client, nowNanos);
+    calls.suspend(call, cause);
+    if (client.waitingBytes >= maxClientBytes) {
+      calls.refuseSuspended(call);
+      return false;
+    }
+    hasAdvanced &= waiterCount > 0;
+    client.waiters.add(new Waiter(call, nowNanos));
+    client.waitingBytes += call.getMemoryBytes();
+    waiterCount++;
+    if (!client.inRotation) {
+      client.inRotation = true;
+      rotation.add(client);
+    }
     return false;
   }
 
-  boolean isEmpty() {
-    return waiters.isEmpty();
+  /** Returns true if the queue has neither a call nor an overloading client. */
+  boolean isIdle() {
+    return clients.isEmpty();
   }
 
-  /** Returns true if a call that is enqueued now will probably be refused. */
-  boolean isSaturated() {
-    return !resuming && hasWaited(MAX_WAIT_NANOS / 2);
+  /** Notes how long the call that ended last took, from when it left this queue. */
+  void recordLatency(long latencyNanos) {
+    stageLatencyNanos = latencyNanos;
+  }
+
+  boolean hasWaiters() {
+    return waiterCount > 0;
+  }
+
+  /** Returns true if {@code call} will probably be refused if it is enqueued. */
+  boolean isSaturatedFor(Call call) {
+    Client client = resuming || waiterCount == 0 ? null : clients.get(call.getClient());
+    return client != null
+        && client.overloading
+        && !client.waiters.isEmpty()
+        && calls.readClock() - client.waiters.getFirst().startNanos() > MAX_OVERLOAD_WAIT_NANOS / 2;
   }
 
   /** Runs whenever the capacity may have grown, and at each tick. */
   void resumeCalls() {
+    if (clients.isEmpty() || resuming) {
+      return;
+    }
+    long nowNanos = calls.readClock();
+    for (int count = rotation.size(); count > 0; count--) {
+      Client client = rotation.removeFirst();
+      rotation.add(client);
+      refuseLateCalls(client, nowNanos);
+    }
     resuming = true;
-    while (!waiters.isEmpty() && hasCapacity.getAsBoolean()) {
-      calls.resume(waiters.removeFirst().call());
+    while (waiterCount > 0 && hasCapacity.getAsBoolean()) {
+      if (!hasAdvanced) {
+        hasAdvanced = true;
+        advanceNanos = nowNanos;
+      }
+      calls.resume(removeNextCall());
     }
     resuming = false;
-    while (hasWaited(MAX_WAIT_NANOS)) {
-      Call call = waiters.removeFirst().call();
-      calls.endSuspension(call);
-      calls.fail(call, Status.OVERLOADED);
+    rotation.removeIf(client -> client.waiters.isEmpty() && leaveRotation(client));
+    clients.values().removeIf(client -> !client.inRotation && !isOverloading(client, nowNanos));
+  }
+
+  private static boolean leaveRotation(Client client) {
+    client.inRotation = false;
+    return true;
+  }
+
+  /** Selects by deficit round robin. */
+  private Call removeNextCall() {
+    Client client = rotation.getFirst();
+    while (client.waiters.isEmpty() || client.creditBytes <= 0) {
+      rotation.removeFirst();
+      client.inRotation = !client.waiters.isEmpty();
+      if (client.inRotation) {
+        client.creditBytes += TURN_BYTES;
+        rotation.add(client);
+      }
+      client = rotation.getFirst();
+    }
+    Call call = removeFirstCall(client);
+    client.creditBytes -= call.getMemoryBytes();
+    return call;
+  }
+
+  private Call removeFirstCall(Client client) {
+    Call call = client.waiters.removeFirst().call();
+    client.waitingBytes -= call.getMemoryBytes();
+    waiterCount--;
+    return call;
+  }
+
+  private boolean hasStandingQueue(Client client, long nowNanos) {
+    return hasAdvanced
+        && !client.waiters.isEmpty()
+        && nowNanos - advanceNanos > MAX_BURST_WAIT_NANOS
+        && nowNanos - client.waiters.getFirst().startNanos() > MAX_BURST_WAIT_NANOS;
+  }
+
+  private static boolean isOverloading(Client client, long nowNanos) {
+    client.overloading &= nowNanos - client.refusalNanos < OVERLOAD_HOLD_NANOS;
+    return client.overloading;
+  }
+
+  private void refuseLateCalls(Client client, long nowNanos) {
+    boolean overloading = isOverloading(client, nowNanos);
+    while (!client.waiters.isEmpty() && isLate(client.waiters.getFirst(), overloading, nowNanos)) {
+      client.refusalNanos = nowNanos;
+      calls.refuseSuspended(removeFirstCall(client));
     }
   }
 
-  private boolean hasWaited(long nanos) {
-    return !waiters.isEmpty() && runtime.hasReached(waiters.getFirst().startNanos() + nanos);
+  /** A call is also late if it would probably end at its deadline, with an unknown outcome. */
+  private boolean isLate(Waiter waiter, boolean overloading, long nowNanos) {
+    long waitNanos = nowNanos - waiter.startNanos();
+    long latencyNanos = hasAdvanced ? Math.min(stageLatencyNanos, nowNanos - advanceNanos) : 0;
+    return (overloading && waitNanos > MAX_OVERLOAD_WAIT_NANOS)
+        || Math.max(waitNanos / 2, 2 * latencyNanos)
+            > waiter.call().request.deadlineNanos() - nowNanos;
   }
 }

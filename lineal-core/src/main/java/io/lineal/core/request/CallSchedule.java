@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Lists a leader's unanswered calls, and selects those that a tick must route. The first tick that
@@ -19,15 +22,24 @@ final class CallSchedule {
    */
   private static final long MOVE_RECHECK_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final long SLOT_NANOS = Duration.ofMillis(10).toNanos();
+
   private final ReplicaRuntime runtime;
   private final IntrusiveList<Call> activeCalls = new IntrusiveList<>();
-  private final IntrusiveList<Call> parkedCalls = new IntrusiveList<>();
 
-  /** On the deadline clock. No parked call has an earlier {@link Call#wakeNanos}. */
-  private long firstWakeNanos;
+  /** By {@link #computeSlot} of their {@link Call#wakeNanos}, so a tick visits only those due. */
+  private final NavigableMap<Long, IntrusiveList<Call>> parkedCalls = new TreeMap<>();
+
+  private final long originNanos;
+  private int callCount;
 
   CallSchedule(ReplicaRuntime runtime) {
     this.runtime = runtime;
+    this.originNanos = runtime.getDeadlineClockNanos();
+  }
+
+  boolean isEmpty() {
+    return callCount == 0;
   }
 
   boolean isEmpty() {
@@ -36,23 +48,31 @@ final class CallSchedule {
 
   void add(Call call) {
     activeCalls.add(call);
+    callCount++;
   }
 
+  /** {@code call} must have been added. */
   void remove(Call call) {
-    (call.parked ? parkedCalls : activeCalls).remove(call);
-    call.parked = false;
+    (call.parkedList == null ? activeCalls : call.parkedList).remove(call);
+    call.parkedList = null;
+    callCount--;
   }
 
-  /** Returns a copy, with the older calls first. */
+  /** Returns a copy, with the parked calls first. */
   List<Call> listCalls() {
-    List<Call> calls = parkedCalls.toList();
-    calls.addAll(activeCalls.toList());
+    return listCalls(parkedCalls.values());
+  }
+
+  private List<Call> listCalls(Collection<IntrusiveList<Call>> parkedLists) {
+    List<Call> calls = new ArrayList<>();
+    parkedLists.forEach(list -> list.copyTo(calls));
+    activeCalls.copyTo(calls);
     return calls;
   }
 
   /** Makes the next tick examine {@code call}, whose state is about to change. */
   void unpark(Call call) {
-    if (call.parked) {
+    if (call.parkedList != null) {
       remove(call);
       add(call);
     }
@@ -63,30 +83,33 @@ final class CallSchedule {
     long nowNanos = runtime.getDeadlineClockNanos();
     long monotonicNanos = runtime.getNanos();
     List<Call> dueCalls = new ArrayList<>();
-    List<Call> calls = nowNanos - firstWakeNanos >= 0 ? listCalls() : activeCalls.toList();
-    for (Call call : calls) {
-      if (!call.parked) {
+    NavigableMap<Long, IntrusiveList<Call>> dueSlots =
+        parkedCalls.headMap(computeSlot(nowNanos), true);
+    for (Call call : listCalls(dueSlots.values())) {
+      if (call.parkedList == null) {
         call.wakeNanos = nowNanos + computeWaitNanos(call, nowNanos, monotonicNanos);
+        if (nowNanos - call.wakeNanos < 0) {
+          park(call);
+        }
       }
-      remove(call);
-    }
-    for (Call call : calls) {
       if (nowNanos - call.wakeNanos >= 0) {
-        add(call);
+        unpark(call);
         dueCalls.add(call);
-      } else {
-        park(call);
       }
     }
+    dueSlots.values().removeIf(IntrusiveList::isEmpty);
     return dueCalls;
   }
 
   private void park(Call call) {
-    if (parkedCalls.isEmpty() || call.wakeNanos - firstWakeNanos < 0) {
-      firstWakeNanos = call.wakeNanos;
-    }
-    call.parked = true;
-    parkedCalls.add(call);
+    activeCalls.remove(call);
+    call.parkedList =
+        parkedCalls.computeIfAbsent(computeSlot(call.wakeNanos), _ -> new IntrusiveList<>());
+    call.parkedList.add(call);
+  }
+
+  private long computeSlot(long nanos) {
+    return Math.floorDiv(nanos - originNanos, SLOT_NANOS);
   }
 
   private static long computeWaitNanos(Call call, long nowNanos, long monotonicNanos) {

@@ -30,6 +30,11 @@ final class CallTimer {
     return nowNanos;
   }
 
+  /** Returns the last reading. */
+  long getNanos() {
+    return nowNanos;
+  }
+
   /** The writes of one log entry are acknowledged together, so they share one reading. */
   void readClockOncePerEntry() {
     if (!hasReadClockForEntry) {

@@ -38,6 +38,11 @@ record ForwardResponder(
                 forward.senderEpoch(), requestId, status, affectedCount, result, copy));
   }
 
+  @Override
+  public Object getClient() {
+    return node;
+  }
+
   /**
    * Returns a copy of the record for the sender, whose stream lags (S6), or an empty array if none
    * can be sent now. The sender then waits for its stream, and asks again.

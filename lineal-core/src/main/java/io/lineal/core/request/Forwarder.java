@@ -5,8 +5,6 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Leadership;
-import io.lineal.core.message.Message.CallProbe;
-import io.lineal.core.message.Message.CallProbeReply;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.PartitionState;
@@ -26,6 +24,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** M3: sends this site's calls to the master of their record, and acts on the replies. */
 final class Forwarder {
@@ -42,8 +41,8 @@ final class Forwarder {
   private final Leadership leadership;
   private final Replication replication;
   private final PendingCalls calls;
-  private final ForwardLimiter[] limitersBySite = new ForwardLimiter[Limits.MAX_SITE_COUNT];
-  private boolean hasHeldWrite;
+  private final @Nullable ForwardWindows[] windowsBySite =
+      new ForwardWindows[Limits.MAX_SITE_COUNT];
 
   Forwarder(
       ReplicaView replica,
@@ -59,40 +58,23 @@ final class Forwarder {
     this.leadership = leadership;
     this.replication = replication;
     this.calls = calls;
-    Arrays.setAll(limitersBySite, _ -> new ForwardLimiter(runtime.getNanos()));
   }
 
-  /** O7: probes the queue of forwarded requests to each site. */
   void tick() {
-    long nowNanos = runtime.getNanos();
-    for (RemoteSite site : replication.getSites()) {
-      ForwardLimiter limiter = getLimiter(site);
-      if (!site.isReachable()) {
-        limiter.reset(nowNanos);
-      }
-      limiter.tick(nowNanos, nowNanos - site.getSilenceNanos(), site.getRoundTripNanos());
-      long requestCount = limiter.startProbe(nowNanos);
-      if (requestCount > 0) {
-        site.send(new CallProbe(epoch, requestCount));
+    for (ForwardWindows windows : windowsBySite) {
+      if (windows != null) {
+        windows.tick();
       }
     }
   }
 
-  void handleProbeReply(CallProbeReply reply) {
-    if (reply.senderEpoch() == epoch) {
-      limitersBySite[reply.site()].handleProbeReply(reply.requestCount(), runtime.getNanos());
-      if (hasHeldWrite) {
-        // New writes would otherwise take the window before the next tick, time after time.
-        hasHeldWrite = false;
-        calls.routeDueCalls();
-      }
+  ForwardWindows getWindows(int site) {
+    ForwardWindows windows = windowsBySite[site];
+    if (windows == null) {
+      windows = new ForwardWindows(runtime, replication.getSite(site), calls);
+      windowsBySite[site] = windows;
     }
-  }
-
-  private ForwardLimiter getLimiter(RemoteSite site) {
-    ForwardLimiter limiter = limitersBySite[site.getSite()];
-    limiter.followLeader(site.getEpoch(), runtime.getNanos());
-    return limiter;
+    return windows;
   }
 
   /**
@@ -138,8 +120,13 @@ final class Forwarder {
       call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
-    Call.Forwarding last = calls.getForwarding(call);
     int masterSite = state.resolveMaster(call.routeSite);
+    if (call.forwardWindow == null
+        && masterSite != runtime.getSite()
+        && !getWindows(masterSite).admitOrEnqueue(call, calls.getTimer().getNanos())) {
+      return;
+    }
+    Call.Forwarding last = calls.getForwarding(call);
     if (masterSite == runtime.getSite()) {
       // The record has moved here, but the move is not applied yet (M2). A retry asks the site that
       // reported the move, which can attach a copy.
@@ -173,23 +160,16 @@ final class Forwarder {
       calls.awaitBarrier(call);
       return;
     }
-    ForwardLimiter limiter = getLimiter(master);
+    ForwardWindows windows = getWindows(site);
     long nowNanos = runtime.getNanos();
-    if (attempt.inFlight && attempt.site == site && limiter.isQueued(attempt.number, nowNanos)) {
+    if (attempt.inFlight
+        && attempt.site == site
+        && attempt.epoch == master.getEpoch()
+        && windows.isQueued(attempt.number, nowNanos)) {
       // The attempt is not lost, so another one would only lengthen the queue (O7).
       attempt.retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
       calls.awaitReply(call);
       return;
-    }
-    if (attempt.site == Call.NO_SITE && !limiter.hasCapacity(nowNanos)) {
-      calls.fail(call, Status.OVERLOADED);
-      return;
-    }
-    if (attempt.site == Call.NO_SITE
-        && call.request instanceof WriteRequest
-        && !limiter.maySendWrite()) {
-      hasHeldWrite = true;
-      return; // The next probe reply or tick tries again.
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {
@@ -201,7 +181,8 @@ final class Forwarder {
     attempt.epoch = master.getEpoch();
     attempt.routeVersion = routeVersion;
     attempt.localVersion = localVersion;
-    attempt.number = limiter.recordAttempt();
+    attempt.number = windows.recordAttempt();
+    attempt.attemptCount++;
     attempt.retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
     attempt.inFlight = true;
     calls.awaitReply(call);
@@ -243,8 +224,13 @@ final class Forwarder {
       importCopy(new Change(reply.copy(), 0));
     }
     Call.Forwarding attempt = calls.getForwarding(call);
+    long nowNanos = runtime.getNanos();
+    if (attempt.site != Call.NO_SITE) {
+      getWindows(attempt.site)
+          .recordReply(attempt.attemptCount == 1 ? attempt.number : 0, nowNanos);
+    }
     attempt.inFlight = false;
-    attempt.retryNanos = runtime.getNanos() + NO_LEADER_RETRY_NANOS;
+    attempt.retryNanos = nowNanos + NO_LEADER_RETRY_NANOS;
     if (call.request instanceof WriteRequest
         && reply.status() != Status.OK
         && reply.status() != Status.UNKNOWN) {

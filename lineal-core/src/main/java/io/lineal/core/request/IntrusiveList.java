@@ -55,9 +55,13 @@ public final class IntrusiveList<T extends IntrusiveList.Node<T>> {
   /** Returns a copy, in the order of insertion. */
   public List<T> toList() {
     List<T> nodes = new ArrayList<>(size);
+    copyTo(nodes);
+    return nodes;
+  }
+
+  void copyTo(List<T> nodes) {
     for (T node = first; node != null; node = node.next) {
       nodes.add(node);
     }
-    return nodes;
   }
 }

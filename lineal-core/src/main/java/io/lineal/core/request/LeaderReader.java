@@ -50,7 +50,10 @@ final class LeaderReader {
     this.fenceChecker = confirmer.fenceChecker();
     this.calls = calls;
     this.cacheReader = new CacheReader(replica);
-    this.ring = new ReadRing(runtime.settings().memoryLimits().getReadCallBytes() / 2);
+    this.ring =
+        new ReadRing(
+            calls.getCapacity().openShare(ShardCapacity.Resource.PARKED_READ_BYTES),
+            runtime.settings().memoryLimits());
   }
 
   void handleRead(MutableRead read, Responder responder) {

@@ -22,7 +22,7 @@ final class Overlay {
   /** The number of pending writes by the hash of their key, for {@link #mayContain}. */
   private final int[] writeCounts = new int[BUCKET_COUNT];
 
-  private long heldBytes;
+  private final SharedPool.Share heldBytes;
 
   private static final class PendingKey {
     private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>(1);
@@ -33,6 +33,11 @@ final class Overlay {
   }
 
   private record PendingWrite(RecentWrite result, int heldBytes) {}
+
+  /** {@code heldBytes} counts the memory of the pending writes. */
+  Overlay(SharedPool.Share heldBytes) {
+    this.heldBytes = heldBytes;
+  }
 
   /**
    * Returns the key's pending write as a delta, if its whole record has not been needed. Most keys
@@ -110,8 +115,8 @@ final class Overlay {
     return pending == null ? 0 : pending.heldBytes;
   }
 
-  long getHeldBytes() {
-    return heldBytes;
+  boolean hasRoom(long ownLimitBytes, long shardLimitBytes) {
+    return heldBytes.hasRoom(ownLimitBytes, shardLimitBytes);
   }
 
   /** Adds a write whose result is {@code record}, or the delta in that array. */
@@ -125,7 +130,7 @@ final class Overlay {
     pending.writes.add(
         new PendingWrite(RecentWrite.of(mutation, RecentWrites.RETENTION_MILLIS), writeBytes));
     pending.heldBytes += writeBytes;
-    heldBytes += writeBytes;
+    heldBytes.add(writeBytes);
   }
 
   void removeOldest(Key key) {
@@ -133,7 +138,7 @@ final class Overlay {
     int writeBytes = pending.writes.removeFirst().heldBytes();
     writeCounts[getBucket(key.getHash())]--;
     pending.heldBytes -= writeBytes;
-    heldBytes -= writeBytes;
+    heldBytes.add(-writeBytes);
     if (!pending.writes.isEmpty()) {
       keys.put(key, pending);
     }

@@ -18,11 +18,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's unanswered calls: what each waits for, and the one reply that ends it. */
-final class PendingCalls {
+final class PendingCalls implements CallQueue.Calls {
 
   private final ReplicaView replica;
   private final CommitLog commitLog;
@@ -33,23 +34,56 @@ final class PendingCalls {
   private final Map<Long, Call> callsByForwardId = new HashMap<>();
   private final Set<Call> siteWatchers = new LinkedHashSet<>();
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
-  private final LoadLimiter loadLimiter = new LoadLimiter();
+  private final ShardCapacity capacity;
+  private final RecordLoader loader;
   private final CallBudget budget;
   private final CallTimer timer;
   private long nextForwardId;
 
   PendingCalls(
-      ReplicaView replica, CommitLog commitLog, ReadConfirmer confirmer, Consumer<Call> router) {
+      ReplicaView replica,
+      CommitLog commitLog,
+      ReadConfirmer confirmer,
+      ShardCapacity capacity,
+      Consumer<Call> router) {
     this.replica = replica;
     this.commitLog = commitLog;
     this.confirmer = confirmer;
     this.router = router;
     this.schedule = new CallSchedule(replica.runtime());
-    this.budget = new CallBudget(replica.runtime().settings().memoryLimits());
+    this.capacity = capacity;
+    this.budget = new CallBudget(replica.runtime().settings().memoryLimits(), capacity);
     this.timer = new CallTimer(replica.runtime());
     // Start at a random ID. A rebuilt site reuses epochs, and must not match a late reply to its
     // old incarnation with a new call (F8).
     this.nextForwardId = replica.runtime().settings().startId();
+    this.loader = new RecordLoader(replica, this);
+  }
+
+  ShardCapacity getCapacity() {
+    return capacity;
+  }
+
+  /** One client's waiting calls leave some of the memory for writes to the other clients. */
+  CallQueue createQueue(WaitCause cause, BooleanSupplier hasCapacity) {
+    long limitBytes =
+        replica.runtime().settings().memoryLimits().getLeaderPool().getWriteCallBytes();
+    return new CallQueue(this, cause, limitBytes * 3 / 4, hasCapacity);
+  }
+
+  @Override
+  public long readClock() {
+    return timer.readClock();
+  }
+
+  @Override
+  public void refuseSuspended(Call call) {
+    endSuspension(call);
+    fail(call, Status.OVERLOADED);
+  }
+
+  boolean hasCalls() {
+    return !schedule.isEmpty();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */
@@ -68,10 +102,9 @@ final class PendingCalls {
   }
 
   private boolean tryAdmit(Call call) {
+    schedule.add(call);
     boolean admitted = budget.tryCharge(call);
-    if (admitted) {
-      schedule.add(call);
-    } else {
+    if (!admitted) {
       fail(call, Status.OVERLOADED);
     }
     return admitted;
@@ -85,7 +118,8 @@ final class PendingCalls {
     return schedule.listCalls();
   }
 
-  void routeDueCalls() {
+  void tick() {
+    loader.tick();
     schedule.collectDueCalls().forEach(router);
   }
 
@@ -116,7 +150,8 @@ final class PendingCalls {
   }
 
   /** Keeps {@code call} from being routed until {@link #endSuspension}. */
-  void suspend(Call call, WaitCause cause) {
+  @Override
+  public void suspend(Call call, WaitCause cause) {
     call.state = CallState.SUSPENDED;
     timer.startWait(call, cause);
   }
@@ -196,24 +231,11 @@ final class PendingCalls {
   }
 
   void awaitLoad(Call call) {
-    if (!loadLimiter.tryStartLoad(
-        replica.runtime().getDeadlineClockNanos(), call.request.deadlineNanos())) {
-      fail(call, Status.OVERLOADED);
-      return;
-    }
-    suspend(call, WaitCause.DISK_READ);
-    long startNanos = replica.runtime().getNanos();
-    replica
-        .store()
-        .load(
-            call.getKey(),
-            () -> {
-              loadLimiter.finishLoad(replica.runtime().getNanos() - startNanos);
-              resume(call);
-            });
+    loader.awaitLoad(call);
   }
 
-  void resume(Call call) {
+  @Override
+  public void resume(Call call) {
     endSuspension(call);
     route(call);
   }
@@ -320,6 +342,9 @@ final class PendingCalls {
     schedule.remove(call);
     if (call.request instanceof WriteRequest write && write.siteCount() > 1) {
       siteWatchers.remove(call);
+    }
+    if (call.forwardWindow != null) {
+      call.forwardWindow.finishCall(call, status, timer.getNanos());
     }
     if (call.forwarding != null) {
       callsByForwardId.remove(call.forwarding.requestId);

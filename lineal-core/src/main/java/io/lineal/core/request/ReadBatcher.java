@@ -42,6 +42,7 @@ final class ReadBatcher {
   private final Leadership leadership;
   private final Replication replication;
   private final PendingCalls calls;
+  private final Forwarder forwarder;
   private final MembershipHasher membershipHasher;
   private final @Nullable Master[] mastersBySite = new Master[Limits.MAX_SITE_COUNT];
   private final List<Master> masters = new ArrayList<>();
@@ -49,7 +50,7 @@ final class ReadBatcher {
   private long lastSendNanos;
   private boolean sendScheduled;
 
-  private record Batch(long round, long sentNanos, List<Call> reads) {}
+  private record Batch(long round, long attemptNumber, long sentNanos, List<Call> reads) {}
 
   /** A confirmed read whose key has a mutation that this site has not applied. */
   private record ImportWaiter(Call read, int site, long sequence, long dueNanos) {}
@@ -82,7 +83,9 @@ final class ReadBatcher {
       CommitLog commitLog,
       Leadership leadership,
       Replication replication,
-      PendingCalls calls) {
+      PendingCalls calls,
+      Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.replica = replica;
     this.runtime = replica.runtime();
     this.state = replica.state();
@@ -214,7 +217,8 @@ final class ReadBatcher {
       master.epoch = site.getEpoch();
       forgetReplies(master);
     }
-    master.sentBatches.add(new Batch(++master.lastRound, runtime.getNanos(), reads));
+    long attemptNumber = forwarder.getWindows(master.site).recordAttempt();
+    master.sentBatches.add(new Batch(++master.lastRound, attemptNumber, runtime.getNanos(), reads));
     site.send(
         new ChangesRequest(
             runtime.getSite(),
@@ -304,14 +308,19 @@ final class ReadBatcher {
       Batch oldest = master.sentBatches.peekFirst();
       if (site.getEpoch() != master.epoch
           || !site.isReachable()
-          || (oldest != null
-              && runtime.hasReached(oldest.sentNanos() + Forwarder.REPLY_TIMEOUT_NANOS))) {
+          || (oldest != null && isLost(master, oldest))) {
         forgetReplies(master);
         List<Batch> batches = List.copyOf(master.sentBatches);
         master.sentBatches.clear();
         batches.forEach(batch -> batch.reads().forEach(calls::resume));
       }
     }
+  }
+
+  /** O7: forwarding the reads of a batch that is merely queued would lengthen that queue. */
+  private boolean isLost(Master master, Batch batch) {
+    return runtime.hasReached(batch.sentNanos() + Forwarder.REPLY_TIMEOUT_NANOS)
+        && !forwarder.getWindows(master.site).isQueued(batch.attemptNumber(), runtime.getNanos());
   }
 
   /** The site's next leader gives the sequences that did not commit to other mutations. */

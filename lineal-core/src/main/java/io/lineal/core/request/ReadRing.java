@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.MemoryLimits;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.MutableRead;
 import java.util.ArrayList;
@@ -16,11 +17,12 @@ final class ReadRing {
   /** Lets a closed connection be collected. */
   private static final Responder NO_RESPONDER = (_, _, _, _, _) -> {};
 
-  private final long maxBytes;
+  private final SharedPool.Share share;
+  private final long ownLimitBytes;
+  private final long shardLimitBytes;
   private ParkedRead[] elements = createElements(new ParkedRead[0], INITIAL_CAPACITY);
   private int firstIndex;
   private int size;
-  private long usedBytes;
 
   static final class ParkedRead {
     final MutableRead read = new MutableRead();
@@ -32,13 +34,15 @@ final class ReadRing {
     long startNanos;
   }
 
-  ReadRing(long maxBytes) {
-    this.maxBytes = maxBytes;
+  ReadRing(SharedPool.Share share, MemoryLimits limits) {
+    this.share = share;
+    this.ownLimitBytes = limits.getReadCallBytes() / 2;
+    this.shardLimitBytes = limits.getLeaderPool().getReadCallBytes() / 2;
   }
 
   /** O1: a read is charged like a {@link Call}, which also bounds the replies of one round. */
   boolean hasCapacity() {
-    return usedBytes < maxBytes;
+    return share.hasRoom(ownLimitBytes, shardLimitBytes);
   }
 
   int getSize() {
@@ -61,14 +65,14 @@ final class ReadRing {
     parked.responder = responder;
     parked.round = round;
     parked.startNanos = startNanos;
-    usedBytes += Call.OVERHEAD_BYTES + read.getKeyLength();
+    share.add(Call.OVERHEAD_BYTES + read.getKeyLength());
   }
 
   /** The removed element keeps its read, but not its responder, until the next {@link #add}. */
   void removeFirst() {
     ParkedRead parked = get(0);
     parked.responder = NO_RESPONDER;
-    usedBytes -= Call.OVERHEAD_BYTES + parked.read.getKeyLength();
+    share.add(-Call.OVERHEAD_BYTES - parked.read.getKeyLength());
     firstIndex = --size == 0 ? 0 : (firstIndex + 1) & (elements.length - 1);
     if (size == 0 && elements.length > MAX_IDLE_CAPACITY) {
       elements = Arrays.copyOf(elements, MAX_IDLE_CAPACITY);
@@ -86,7 +90,7 @@ final class ReadRing {
         set(keptCount++, parked);
       } else {
         expired.add(parked);
-        usedBytes -= Call.OVERHEAD_BYTES + parked.read.getKeyLength();
+        share.add(-Call.OVERHEAD_BYTES - parked.read.getKeyLength());
         set(index, new ParkedRead());
       }
     }

@@ -2,6 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.log.SendPacer;
 import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.spi.WaitCause;
 
 /**
  * Answers waiting reads. One commit can release thousands of them, so large records are sent in
@@ -19,7 +20,7 @@ final class RecordReplier {
     this.replica = replica;
     this.calls = calls;
     this.pacer = new SendPacer(replica.runtime().scheduler(), this::resumeCalls);
-    this.queue = new CallQueue(replica.runtime(), calls, pacer::isOpen);
+    this.queue = calls.createQueue(WaitCause.QUEUEING, pacer::isOpen);
   }
 
   /** Replies with the record at {@code handle}, or has {@code call} routed again later. */

@@ -55,6 +55,7 @@ public final class Router {
   private final Replication replication;
   private final CopySource copySource;
   private final BooleanSupplier isConfirmed;
+  private final ShardCapacity capacity;
   private final PendingCalls calls;
   private final LeaderReader reader;
   private final RecordReplier replier;
@@ -85,9 +86,10 @@ public final class Router {
     this.replication = replication;
     this.copySource = copySource;
     this.isConfirmed = isConfirmed;
-    Overlay overlay = new Overlay();
+    this.capacity = new ShardCapacity(runtime);
+    Overlay overlay = new Overlay(capacity.openShare(ShardCapacity.Resource.ORDERED_BYTES));
     ReadConfirmer confirmer = new ReadConfirmer(fenceChecker, overlay, replication.getMembership());
-    this.calls = new PendingCalls(replica, commitLog, confirmer, this::routeCall);
+    this.calls = new PendingCalls(replica, commitLog, confirmer, capacity, this::routeCall);
     this.reader = new LeaderReader(replica, leadership, confirmer, calls);
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, leadership, calls, () -> nextWriteId++);
@@ -96,12 +98,12 @@ public final class Router {
             replica, epoch, repairer, leadership, standbys, replication, calls, overlay);
     this.changeReporter =
         new ChangeReporter(replica, commitLog, fenceChecker, leadership, replication, isConfirmed);
-    this.batcher = new ReadBatcher(replica, commitLog, leadership, replication, calls);
+    this.forwarder = new Forwarder(replica, epoch, commitLog, leadership, replication, calls);
+    this.batcher = new ReadBatcher(replica, commitLog, leadership, replication, calls, forwarder);
     this.sequencer =
         new Sequencer(
             replica, commitLog, replication, calls, expirer, checker, overlay, changeReporter);
     this.nextWriteId = runtime.settings().startId() + (epoch << Integer.SIZE);
-    this.forwarder = new Forwarder(replica, epoch, commitLog, leadership, replication, calls);
   }
 
   public void handleRead(MutableRead read, Responder responder) {
@@ -173,13 +175,10 @@ public final class Router {
     batcher.handleReply(reply);
   }
 
+  /** Only a leader of release 0.2 sends probes, and limits its requests by their replies. */
   public void handleCallProbe(int node, CallProbe probe) {
     runtime.send(
         node, new CallProbeReply(runtime.getSite(), probe.senderEpoch(), probe.requestCount()));
-  }
-
-  public void handleCallProbeReply(CallProbeReply reply) {
-    forwarder.handleProbeReply(reply);
   }
 
   public void handleDigestReply(int node, DigestReply reply) {
@@ -240,7 +239,7 @@ public final class Router {
     if (isConfirmed.getAsBoolean() && replica.state().isServing() && checker.canCheckDeletes()) {
       expirer.deleteExpiredRecords();
     }
-    calls.routeDueCalls();
+    calls.tick();
   }
 
   /**
@@ -256,10 +255,12 @@ public final class Router {
     calls.getTimer().readClock();
     reader.close();
     calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));
+    capacity.close();
   }
 
-  /** Refuses the reads of this site's clients. */
+  /** Refuses the reads of this site's clients, and returns the memory that the shard has lent. */
   public void abortReads() {
+    capacity.close();
     reader.close();
     calls.getAll().stream()
         .filter(call -> call.request instanceof ReadRequest && !isForwarded(call))
@@ -353,7 +354,7 @@ public final class Router {
   private void loadRecord(Call call) {
     if (call.request instanceof WriteRequest
         && call.unresolvedAttempts == 0
-        && sequencer.getAdmission().isSaturated()) {
+        && sequencer.getAdmission().isSaturatedFor(call)) {
       calls.fail(call, Status.OVERLOADED);
     } else {
       calls.awaitLoad(call);

@@ -47,8 +47,13 @@ final class Sequencer {
     private final Call call;
     private final WriteRequest write;
     private final LocalCommit result;
+    private final int byteCount;
+    private final long startBytes;
+    private final long orderedNanos = calls.getTimer().getNanos();
 
-    private OrderedWrite(Call call, WriteRequest write, LocalCommit result) {
+    private OrderedWrite(Call call, WriteRequest write, LocalCommit result, int byteCount) {
+      this.byteCount = byteCount;
+      this.startBytes = admission.startWrite(byteCount);
       this.call = call;
       this.write = write;
       this.result = result;
@@ -57,6 +62,8 @@ final class Sequencer {
     @Override
     public void run() {
       overlay.removeOldest(write.key());
+      calls.getTimer().readClockOncePerEntry();
+      admission.finishWrite(byteCount, startBytes, calls.getTimer().getNanos() - orderedNanos);
       acknowledger.acknowledgeCommit(call, write, result);
     }
   }
@@ -307,9 +314,9 @@ final class Sequencer {
     if (needsCheck || !isDelta) {
       overlay.markChecked(key);
     }
-    admission.countLoggedBytes(mutation.getLength());
+
     LocalCommit result = LocalCommit.create(write, effect.record(), effect.result());
-    commitLog.addOwnMutation(mutation, new OrderedWrite(call, write, result));
+    commitLog.addOwnMutation(mutation, new OrderedWrite(call, write, result, mutation.getLength()));
     changeReporter.recordMutation(key);
   }
 

@@ -25,7 +25,7 @@ final class WriteAcknowledger {
 
   /** Handles a write that this leader has just applied. */
   void acknowledgeCommit(Call call, WriteRequest write, LocalCommit result) {
-    calls.getTimer().readClockOncePerEntry();
+
     calls.endSuspension(call);
     runtime.metrics().commits++;
     if (RecordFormat.getMasterSite(result.record(), 0) != runtime.getSite()) {

@@ -6,9 +6,11 @@ import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,16 @@ import java.util.Set;
 final class WriteAdmission {
   // Bounds the search for a pending duplicate, and the write IDs of a move.
   private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
+
+  /** What a shard orders before it has measured a commit: about 1,800 small writes. */
+  private static final int SHARD_FLOOR_BYTES = 1 << 20;
+
+  private static final int MIN_FLOOR_BYTES = 16 << 10;
+
+  /** Makes the window count the CPU time of small writes too. */
+  private static final int WRITE_OVERHEAD_BYTES = 256;
+
+  private static final long TARGET_COMMIT_NANOS = Duration.ofMillis(30).toNanos();
 
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
@@ -32,6 +44,8 @@ final class WriteAdmission {
   private final Map<Key, CallQueue> hotKeyQueues = new LinkedHashMap<>();
   private final Set<Integer> awaitedNewMasters = new HashSet<>();
   private final LogSpaceLimiter logSpace;
+  private final LatencyWindow window;
+  private final long ownOrderedBytes;
   private final long maxOrderedBytes;
 
   WriteAdmission(
@@ -50,8 +64,14 @@ final class WriteAdmission {
     this.acknowledger = acknowledger;
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(runtime);
-    this.waitingWrites = new CallQueue(runtime, calls, this::hasCapacity);
-    this.maxOrderedBytes = runtime.settings().memoryLimits().getOrderedBytes();
+    this.waitingWrites = calls.createQueue(WaitCause.QUEUEING, this::hasCapacity);
+    this.window =
+        new LatencyWindow(
+            calls.getCapacity().openShare(ShardCapacity.Resource.WRITE_WINDOW),
+            SHARD_FLOOR_BYTES,
+            MIN_FLOOR_BYTES);
+    this.ownOrderedBytes = runtime.settings().memoryLimits().getOrderedBytes();
+    this.maxOrderedBytes = runtime.settings().memoryLimits().getLeaderPool().getOrderedBytes();
   }
 
   /** Returns false, and lets {@code call} wait or fail, unless there is capacity for it. */
@@ -61,8 +81,19 @@ final class WriteAdmission {
         && waitingWrites.admitOrEnqueue(call);
   }
 
-  void countLoggedBytes(int byteCount) {
+  /**
+   * Counts a write whose mutation has {@code byteCount}, until {@link #finishWrite} gets the
+   * result.
+   */
+  long startWrite(int byteCount) {
     logSpace.countBytes(byteCount);
+    return window.startWork(byteCount + WRITE_OVERHEAD_BYTES);
+  }
+
+  void finishWrite(int byteCount, long startBytes, long latencyNanos) {
+    window.finishWork(
+        byteCount + WRITE_OVERHEAD_BYTES, startBytes, latencyNanos, TARGET_COMMIT_NANOS);
+    waitingWrites.recordLatency(latencyNanos);
   }
 
   void tick() {
@@ -78,16 +109,17 @@ final class WriteAdmission {
     waitingWrites.resumeCalls();
     if (!hotKeyQueues.isEmpty()) {
       List.copyOf(hotKeyQueues.values()).forEach(CallQueue::resumeCalls);
-      hotKeyQueues.values().removeIf(CallQueue::isEmpty);
+      hotKeyQueues.values().removeIf(CallQueue::isIdle);
     }
   }
 
-  boolean isSaturated() {
-    return waitingWrites.isSaturated();
+  boolean isSaturatedFor(Call call) {
+    return waitingWrites.isSaturatedFor(call);
   }
 
   private boolean hasCapacity() {
-    return overlay.getHeldBytes() < maxOrderedBytes
+    return window.hasRoom()
+        && overlay.hasRoom(ownOrderedBytes, maxOrderedBytes)
         && commitLog.hasWriteCapacity()
         && logSpace.hasCapacity();
   }
@@ -97,7 +129,8 @@ final class WriteAdmission {
     Key key = call.getKey();
     return (hasCapacityForKey(key) && !hotKeyQueues.containsKey(key))
         || hotKeyQueues
-            .computeIfAbsent(key, _ -> new CallQueue(runtime, calls, () -> hasCapacityForKey(key)))
+            .computeIfAbsent(
+                key, _ -> calls.createQueue(WaitCause.QUEUEING, () -> hasCapacityForKey(key)))
             .admitOrEnqueue(call);
   }
 

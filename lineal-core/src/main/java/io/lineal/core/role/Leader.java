@@ -190,7 +190,7 @@ public final class Leader implements Role, Appender.Listener {
       case Message.ChangesRequest request -> router.handleChangesRequest(node, request);
       case Message.ChangesReply reply -> router.handleChangesReply(reply);
       case Message.CallProbe probe -> router.handleCallProbe(node, probe);
-      case Message.CallProbeReply reply -> router.handleCallProbeReply(reply);
+
       case Message.DigestReply reply -> router.handleDigestReply(node, reply);
       case Message.RepairReply reply -> {
         router.handleRepairReply(node, reply);

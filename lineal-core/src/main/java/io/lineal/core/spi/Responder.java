@@ -19,4 +19,9 @@ public interface Responder {
   default void respondWithRecord(long requestId, StoredRecord record) {
     respond(requestId, Status.OK, 0, record.peekBytes(), record.getLength());
   }
+
+  /** O2: identifies the connection that has sent the request, for its share of a queue. */
+  default Object getClient() {
+    return Responder.class;
+  }
 }

@@ -47,7 +47,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
    * The timeout of a request whose client resends it after a timeout of its own. The reply must
    * precede that, which is 2 s by default in Jedis.
    */
-  protected static final Duration PIPELINE_TIMEOUT = Duration.ofMillis(1800);
+  public static final Duration PIPELINE_TIMEOUT = Duration.ofMillis(1800);
 
   /** A bulk load waits for a round trip to the insert site of most keys. */
   private static final int BULK_WINDOW_FACTOR = 4;

@@ -42,7 +42,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final WriteGate writeGate = new WriteGate();
   private final RunningCommands running = new RunningCommands();
   private final CommandRunner runner;
-  private final WriteWindow.Pipeline writes;
+  private final PipelineWindow.Pipeline writes;
   private final BiConsumer<Result, Throwable> writeFinisher;
 
   /** The request for which {@code command} was looked up last. */
@@ -57,7 +57,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
       SlotMap slots,
       LargeCommandLimit largeCommands,
       ConnectionState state,
-      WriteWindow writeWindow,
+      PipelineWindow writeWindow,
       EventExecutor eventLoop) {
     super("redis", guard, RunningCommands.WINDOW_SIZE, /* readsRepliesLate= */ true);
     this.commands = commands;

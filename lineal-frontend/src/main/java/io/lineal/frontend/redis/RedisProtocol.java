@@ -4,6 +4,7 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeView;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
+import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.net.RemoteInputNotifier;
 import io.lineal.protocol.DeadlineClock;
@@ -30,7 +31,7 @@ public final class RedisProtocol implements Listener.Protocol {
 
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
-  private final Map<EventLoop, WriteWindow> writeWindows = new ConcurrentHashMap<>();
+  private final Map<EventLoop, PipelineWindow> writeWindows = new ConcurrentHashMap<>();
   private final NodeView view;
   private final SlotMap slots;
   private final @Nullable Authenticator authenticator;
@@ -85,9 +86,12 @@ public final class RedisProtocol implements Listener.Protocol {
             guard::findInputRefusalCause);
     guard.passExcessInput();
     EventLoop eventLoop = pipeline.channel().eventLoop();
-    WriteWindow writeWindow =
+    PipelineWindow writeWindow =
         writeWindows.computeIfAbsent(
-            eventLoop, _ -> new WriteWindow(eventLoop, DeadlineClock.SYSTEM::getNanos));
+            eventLoop,
+            _ ->
+                new PipelineWindow(
+                    eventLoop, DeadlineClock.SYSTEM::getNanos, PipeliningHandler.PIPELINE_TIMEOUT));
     pipeline.addLast(
         decoder,
         new RedisHandler(

@@ -55,7 +55,19 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final RequestLookahead lookahead;
 
   /** A write may have committed, so unlike a read's its reply is never replaced by a refusal. */
-  private final Responder writeResponder = this::sendReply;
+  private final Responder writeResponder =
+      new Responder() {
+        @Override
+        public void respond(
+            long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+          sendReply(requestId, status, affectedCount, record, recordLength);
+        }
+
+        @Override
+        public Object getClient() {
+          return ClientConnection.this;
+        }
+      };
 
   /** By the affected count of an {@code OK} reply, which can state the read's level. */
   private final GuardedResponder[] readResponders =
@@ -106,6 +118,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
       ClientConnection.this.respond(
           requestId, status, status == Status.OK ? levelCode : affectedCount, record, recordLength);
+    }
+
+    @Override
+    public Object getClient() {
+      return ClientConnection.this;
     }
 
     @Override
@@ -303,6 +320,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     } catch (AuthenticationException _) {
       return false;
     }
+  }
+
+  @Override
+  public Object getClient() {
+    return this;
   }
 
   /** Sends the reply to a read. */

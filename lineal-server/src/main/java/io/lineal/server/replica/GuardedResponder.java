@@ -26,4 +26,9 @@ public record GuardedResponder(Responder target, Consumer<Status> onOtherStatus)
   public void respondWithRecord(long requestId, StoredRecord record) {
     Replies.deliverRecord(target, requestId, record);
   }
+
+  @Override
+  public Object getClient() {
+    return target.getClient();
+  }
 }

@@ -4,6 +4,7 @@ import io.lineal.core.spi.Responder;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
 
 /** Times a sample of one replica's requests, so that the others pay only for a decrement. */
 final class LatencySampler {
@@ -28,10 +29,22 @@ final class LatencySampler {
 
   private Responder startSample(Request request, Responder responder) {
     requestsUntilSample = REQUESTS_PER_SAMPLE;
-    long startNanos = System.nanoTime();
-    return (requestId, status, affectedCount, record, recordLength) -> {
+    return new Sample(latencies, request, responder, System.nanoTime());
+  }
+
+  private record Sample(
+      ReplicaLatencies latencies, Request request, Responder target, long startNanos)
+      implements Responder {
+    @Override
+    public void respond(
+        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
       latencies.recordSample(request, System.nanoTime() - startNanos);
-      responder.respond(requestId, status, affectedCount, record, recordLength);
-    };
+      target.respond(requestId, status, affectedCount, record, recordLength);
+    }
+
+    @Override
+    public Object getClient() {
+      return target.getClient();
+    }
   }
 }

@@ -117,7 +117,7 @@ public record ReplicaEnvironment(
         settings.suspicionTimeout(),
         settings.appendInterval(),
         settings.historyBytes() / localReplicaCount,
-        new MemoryLimits(memoryBytes / localReplicaCount),
+        new MemoryLimits(memoryBytes / localReplicaCount, memoryBytes / shards.size()),
         settings.copyBytesPerSecond() / Math.ceilDiv(localReplicaCount, config.replicaCount()),
         settings.retentionBytes() / config.partitionCount(),
         settings.maxLogBytes() / config.partitionCount(),

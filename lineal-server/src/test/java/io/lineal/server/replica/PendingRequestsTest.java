@@ -27,21 +27,6 @@ class PendingRequestsTest {
   private final Map<Long, Status> replies = new HashMap<>();
 
   @Test
-  void waitingWritesAreLimitedAndDoNotBlockReads() {
-    for (long id = 0; id < 40; id++) {
-      submitRequest(LARGE_WRITE.toRequest(id, KEY, 0, id));
-    }
-    assertThat(admitted).hasSize(34);
-    assertThat(replies.values()).hasSize(6).containsOnly(Status.OVERLOADED);
-    assertThat(otherStatuses).hasSize(6).containsOnly(Status.OVERLOADED);
-
-    submitRequest(new ReadRequest(100, KEY, 0, ReadLevel.ANY, 0));
-    requireNonNull(admitted.get(0L)).respond(0, Status.OK, 0, Bytes.EMPTY, 0);
-    submitRequest(LARGE_WRITE.toRequest(101, KEY, 0, 101));
-    assertThat(admitted).containsKeys(100L, 101L);
-  }
-
-  @Test
   void stoppedReplicaLeavesTheOutcomeOfItsWritesUnknown() {
     submitRequest(LARGE_WRITE.toRequest(1, KEY, 0, 1));
     submitRequest(LARGE_WRITE.toRequest(2, KEY, 0, 2));
@@ -49,6 +34,7 @@ class PendingRequestsTest {
     requireNonNull(admitted.get(1L)).respond(1, Status.OK, 0, Bytes.EMPTY, 0);
     pending.abortAll();
     assertThat(replies).isEqualTo(Map.of(1L, Status.OK, 2L, Status.UNKNOWN, 3L, Status.NOT_LEADER));
+    assertThat(otherStatuses).containsExactly(Status.UNKNOWN, Status.NOT_LEADER);
   }
 
   @Test

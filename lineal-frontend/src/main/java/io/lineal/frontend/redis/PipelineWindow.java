@@ -12,26 +12,38 @@ import java.util.function.LongSupplier;
  * pipeline first. Otherwise every pipeline would advance at once, and most writes would reach their
  * timeout while they run (journal/admission.md). Confined to the event loop.
  */
-final class WriteWindow {
+final class PipelineWindow {
   static final int MAX_RUNNING_COUNT = 4096;
 
   /** A pipeline up to this length is interactive, and never waits. */
   static final int MAX_EXEMPT_COUNT = 16;
 
-  /** Leaves a write that starts half a second of its timeout. */
-  static final long MAX_WAIT_NANOS = Duration.ofMillis(1300).toNanos();
+  /** A write starts only with this much of its timeout left, and more if writes are slow. */
+  private static final long MIN_MARGIN_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final long MAX_MARGIN_NANOS = Duration.ofMillis(600).toNanos();
+  private static final int TURNOVERS_PER_MARGIN = 3;
 
   private static final int MAX_PERMIT_COUNT = 256;
   private static final long CHECK_INTERVAL_MILLIS = 50;
 
   private final EventExecutor eventLoop;
   private final LongSupplier clock;
+  private final long timeoutNanos;
   private final PriorityQueue<Pipeline> waiters =
       new PriorityQueue<>((first, second) -> Long.signum(first.startNanos - second.startNanos));
   private int freeCount = MAX_RUNNING_COUNT;
   private boolean checkScheduled;
 
-  WriteWindow(EventExecutor eventLoop, LongSupplier clock) {
+  /** The time in which a whole window of writes finishes is their latency while it is full. */
+  private long turnoverNanos = MAX_MARGIN_NANOS;
+
+  private long turnoverStartNanos;
+  private int finishedCount;
+
+  PipelineWindow(EventExecutor eventLoop, LongSupplier clock, Duration timeout) {
+    this.timeoutNanos = timeout.toNanos();
+    this.turnoverStartNanos = clock.getAsLong();
     this.eventLoop = eventLoop;
     this.clock = clock;
   }
@@ -39,6 +51,12 @@ final class WriteWindow {
   /** Must follow each {@link Pipeline#tryStartWrite} that has returned true. */
   void finishWrite() {
     freeCount++;
+    if (++finishedCount == MAX_RUNNING_COUNT) {
+      long nowNanos = clock.getAsLong();
+      finishedCount = 0;
+      turnoverNanos = nowNanos - turnoverStartNanos;
+      turnoverStartNanos = nowNanos;
+    }
     if (freeCount > 0) {
       resumeWaiters();
     }
@@ -144,7 +162,11 @@ final class WriteWindow {
     }
 
     private boolean isTooOld(long nanos) {
-      return clock.getAsLong() - nanos > MAX_WAIT_NANOS;
+      long nowNanos = clock.getAsLong();
+      long latencyNanos = Math.max(turnoverNanos, nowNanos - turnoverStartNanos);
+      return nowNanos - nanos
+          > timeoutNanos
+              - Math.clamp(TURNOVERS_PER_MARGIN * latencyNanos, MIN_MARGIN_NANOS, MAX_MARGIN_NANOS);
     }
   }
 }
