@@ -22,7 +22,7 @@ final class ImportLimit {
   }
 
   static ImportLimit forLiveImports(int maxBytes) {
-    return new ImportLimit(128 << 10, maxBytes, maxBytes, Duration.ofMillis(300));
+    return new ImportLimit(64 << 10, maxBytes, maxBytes, Duration.ofMillis(200));
   }
 
   /** Starts low, because a backlog would fill the maximum before the first measurement. */
