@@ -42,10 +42,6 @@ final class CallSchedule {
     return callCount == 0;
   }
 
-  boolean isEmpty() {
-    return activeCalls.isEmpty() && parkedCalls.isEmpty();
-  }
-
   void add(Call call) {
     activeCalls.add(call);
     callCount++;

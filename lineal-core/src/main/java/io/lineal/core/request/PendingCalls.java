@@ -82,10 +82,6 @@ final class PendingCalls implements CallQueue.Calls {
     fail(call, Status.OVERLOADED);
   }
 
-  boolean hasCalls() {
-    return !schedule.isEmpty();
-  }
-
   /** Routes a new call, or refuses it if too many are pending. */
   void submit(Call call) {
     if (tryAdmit(call)) {

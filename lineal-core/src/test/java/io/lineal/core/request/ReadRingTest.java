@@ -20,7 +20,7 @@ class ReadRingTest {
   @Property(seed = "1", tries = 30)
   void ringBehavesLikeAListWhileItGrowsWrapsAndShrinks(@ForAll long seed) {
     Random random = new Random(seed);
-    ReadRing ring = new ReadRing(new SharedPool().new Share(), new MemoryLimits(32L * (MAX_BYTES)));
+    ReadRing ring = new ReadRing(new SharedPool().new Share(), new MemoryLimits(32L * MAX_BYTES));
     List<ReadRequest> expected = new ArrayList<>();
     MutableRead read = new MutableRead();
     for (int step = 0; step < 40; step++) {
