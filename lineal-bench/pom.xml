@@ -18,6 +18,10 @@
       <artifactId>lineal-verify</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-transfer</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -18,6 +18,10 @@
       <artifactId>lineal-files</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-status</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

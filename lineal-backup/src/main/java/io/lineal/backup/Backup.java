@@ -9,6 +9,7 @@ import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.protocol.Status;
+import io.lineal.transfer.load.RestoreAdmin;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -13,6 +13,9 @@ final class Buckets implements Closeable {
   /** Bounds the open files and their buffers. More buckets take further rounds of splitting. */
   static final int MAX_OPEN_FILE_COUNT = 256;
 
+  /** L3: every run of a restore must read the records in the same order. */
+  private static final long HASH_SEED = 0;
+
   private final ScratchDirectory directory;
   private final List<EventFile.Writer> writers = new ArrayList<>();
 
@@ -46,7 +49,10 @@ final class Buckets implements Closeable {
           source.file(),
           entry ->
               writers
-                  .get(Math.floorMod(Math.floorDiv(entry.key().getHash(), hashDivisor), fileCount))
+                  .get(
+                      Math.floorMod(
+                          Math.floorDiv(entry.key().computeHash(HASH_SEED), hashDivisor),
+                          fileCount))
                   .writeEntry(limitTime(entry, source.maxTimeMillis())));
     }
     closeWriters();

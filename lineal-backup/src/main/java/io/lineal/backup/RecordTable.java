@@ -7,6 +7,7 @@ import io.lineal.protocol.Key;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,7 +15,7 @@ import java.util.Set;
 final class RecordTable {
   private final long maxTimeMillis;
   private final boolean hasBase;
-  private final Map<Key, VersionedRecord> records = new HashMap<>();
+  private final Map<Key, VersionedRecord> records = new LinkedHashMap<>();
   private final Map<Key, FieldChanges> baseChanges = new HashMap<>();
 
   /** The masters' clocks differ, so a later version may have an earlier time. */
@@ -49,6 +50,7 @@ final class RecordTable {
     return baseChanges;
   }
 
+  /** L3: the order depends only on the events. */
   Collection<VersionedRecord> getRecords() {
     return records.values();
   }

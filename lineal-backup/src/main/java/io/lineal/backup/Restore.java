@@ -14,6 +14,8 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
+import io.lineal.transfer.load.ClusterCursors;
+import io.lineal.transfer.load.RestoreAdmin;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,7 +40,7 @@ public final class Restore {
   private final RestoreAdmin admin;
   private final RestorePoint point;
   private final LongConsumer onProgress;
-  private final Consumer<List<Integer>> onWait;
+  private final Consumer<String> onWait;
 
   /** What one pass has written. */
   public record Result(String point, int generation, long recordCount, long tombstoneCount) {}
@@ -48,12 +50,9 @@ public final class Restore {
     this(client, point, onProgress, _ -> {});
   }
 
-  /** After the last write, {@code onWait} repeatedly receives the sites that still lack records. */
+  /** {@code onWait} repeatedly receives what the restore waits for. */
   public Restore(
-      LinealClient client,
-      RestorePoint point,
-      LongConsumer onProgress,
-      Consumer<List<Integer>> onWait) {
+      LinealClient client, RestorePoint point, LongConsumer onProgress, Consumer<String> onWait) {
     this.client = client;
     this.admin = new RestoreAdmin(client.getAdmin());
     this.point = point;
@@ -89,9 +88,12 @@ public final class Restore {
       boolean isFirstPass = !resume || (phase == RestorePhase.NONE && note.isUnfinished());
       RestorePoint remainder = isFirstPass ? startRestore(note, phase) : resumeRestore(note, phase);
       RestorePass pass =
-          new RestorePass(client, remainder, isFirstPass, admin.fetchInactiveSites(), onProgress);
+          new RestorePass(
+              client, remainder, isFirstPass, admin.fetchInactiveSites(), onProgress, onWait);
       boolean isWritten = isWritten(note, phase);
-      if (!isWritten) {
+      if (!isWritten && note.isLoading()) {
+        pass.loadRecords(temporaryDirectory);
+      } else if (!isWritten) {
         runPass(pass, temporaryDirectory);
       }
       if (keepClosed && !isWritten) {
@@ -115,11 +117,18 @@ public final class Restore {
       throws IOException, InterruptedException {
     ClusterCursors start = admin.fetchEnds();
     pass.writeRecords(temporaryDirectory);
-    admin.awaitReplication(admin.fetchEnds(), onWait);
+    admin.awaitReplication(admin.fetchEnds(), sites -> onWait.accept(describeWait(sites)));
     if (admin.fetchEnds().hasLostSiteSince(start)) {
       throw new IOException(
           "a site was lost during the restore, perhaps with restored records; write them again with --resume");
     }
+  }
+
+  /** The connected site is the one that is behind if no other is. */
+  private String describeWait(List<Integer> sites) {
+    List<Integer> awaitedSites = sites.isEmpty() ? List.of(client.getSite()) : sites;
+    return "waiting for the records to reach "
+        + String.join(", ", awaitedSites.stream().map(client::getSiteName).toList());
   }
 
   private RestorePoint startRestore(RestoreNote note, RestorePhase phase)
@@ -176,7 +185,7 @@ public final class Restore {
     }
     if (!note.isPassInterrupted()) {
       note.recordNextPass(point);
-    } else if (!isWritten) {
+    } else if (!isWritten && !note.isLoading()) {
       // A write of the interrupted pass could otherwise commit after one of a later pass.
       Thread.sleep(Limits.MAX_TIMEOUT);
     }
@@ -214,13 +223,20 @@ public final class Restore {
       }
       note.recordClosed();
     }
-    admin.startRestore();
+    if (!note.isLoading()
+        && admin.fetchPhase() == RestorePhase.CLOSING
+        && admin.findLoadObstacle().isEmpty()) {
+      note.recordLoading();
+    }
+    if (!note.isLoading()) {
+      admin.startRestore();
+    }
   }
 
   /** A rebuild raises its site's cursor, which hides whether a client has written there. */
   private IOException reopenCluster() throws IOException, InterruptedException {
     RestorePhase phase = admin.fetchPhase();
-    if (phase == RestorePhase.STARTED) {
+    if (phase == RestorePhase.LOADING || phase == RestorePhase.STARTED) {
       RestoreAdmin.checkNotPassed(phase, RestorePhase.CLOSING);
     }
     admin.finishRestore();

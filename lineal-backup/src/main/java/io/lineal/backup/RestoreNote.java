@@ -1,6 +1,7 @@
 package io.lineal.backup;
 
 import io.lineal.files.DurableFiles;
+import io.lineal.transfer.load.ClusterCursors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * cluster ID, restored to POINT, position DIGEST   starts each pass
  * closing at CURSORS                               first pass: the cluster was empty at CURSORS
  * closed | refused                                 first pass: whether it stayed empty until closed
+ * loading                                          first pass: it is a bulk load
  * applied increment N, position DIGEST             ends a pass that keeps the cluster closed
  * opening                                          every site has the records of the last pass
  * finished
@@ -32,6 +34,7 @@ final class RestoreNote {
   private static final String POSITION_SEPARATOR = ", position ";
   private static final String CLOSING_PREFIX = "closing at ";
   private static final String CLOSED_LINE = "closed";
+  private static final String LOADING_LINE = "loading";
   private static final String REFUSED_LINE = "refused";
   private static final String APPLIED_PREFIX = "applied increment ";
   private static final String OPENING_LINE = "opening";
@@ -88,6 +91,15 @@ final class RestoreNote {
 
   void recordClosed() throws IOException {
     appendLine(CLOSED_LINE);
+  }
+
+  void recordLoading() throws IOException {
+    appendLine(LOADING_LINE);
+  }
+
+  /** Returns true if the current pass is a bulk load. */
+  boolean isLoading() {
+    return lines.getLast().equals(LOADING_LINE);
   }
 
   void recordRefusal() throws IOException {

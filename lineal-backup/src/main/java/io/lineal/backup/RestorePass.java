@@ -3,20 +3,28 @@ package io.lineal.backup;
 import io.lineal.client.LinealClient;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.core.format.LoadPart;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.SiteNames;
 import io.lineal.transfer.WriteWindow;
+import io.lineal.transfer.load.BulkLoad;
+import io.lineal.transfer.load.LoadListener;
+import io.lineal.transfer.load.RowSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Writes the records and changes of a {@link RestorePoint} into a cluster that is closed (W7). */
-final class RestorePass {
+final class RestorePass implements LoadListener {
+  private final LinealClient client;
+  private final Consumer<String> onWait;
   private final RestorePoint point;
   private final LongConsumer onProgress;
   private final WriteWindow window;
@@ -27,6 +35,7 @@ final class RestorePass {
 
   private long recordCount;
   private long tombstoneCount;
+  private long storedCount;
 
   /** Unless {@code isClusterEmpty} is true, the pass replaces records that differ from its own. */
   RestorePass(
@@ -34,7 +43,10 @@ final class RestorePass {
       RestorePoint point,
       boolean isClusterEmpty,
       Set<Integer> inactiveSites,
-      LongConsumer onProgress) {
+      LongConsumer onProgress,
+      Consumer<String> onWait) {
+    this.client = client;
+    this.onWait = onWait;
     this.point = point;
     this.isClusterEmpty = isClusterEmpty;
     this.onProgress = onProgress;
@@ -47,6 +59,47 @@ final class RestorePass {
     window.awaitAll();
   }
 
+  /** Like {@link #writeRecords}, as a bulk load into a cluster that was never written. */
+  void loadRecords(Path temporaryDirectory) throws IOException, InterruptedException {
+    String input =
+        List.of(
+                point.describePoint(),
+                point.getLastIncrement().computePositionDigest(),
+                masterSites)
+            .toString();
+    new BulkLoad(client, new LoadPart(0, 1, BulkLoad.computeInputId(input)), this)
+        .loadRows(sink -> readRows(temporaryDirectory, sink), RestorePhase.STARTED);
+  }
+
+  private void readRows(Path temporaryDirectory, RowSource.Sink sink) throws IOException {
+    recordCount = 0;
+    tombstoneCount = 0;
+    point.readRecords(
+        temporaryDirectory,
+        record -> {
+          countRecord(record);
+          int masterSite = masterSites.get(record.getMasterSite());
+          byte[] row =
+              record.isPresent()
+                  ? record.getEncoding().clone()
+                  : RecordFormat.createHeader(0, masterSite);
+          RecordFormat.setState(row, 0, masterSite, record.isPresent());
+          RecordFormat.setImported(row, false);
+          sink.addRow(record.getKey(), row, recordCount + tombstoneCount);
+        });
+  }
+
+  @Override
+  public void onRowsStored(int rowCount) {
+    storedCount += rowCount;
+    onProgress.accept(storedCount);
+  }
+
+  @Override
+  public void onWait(String description) {
+    onWait.accept(description);
+  }
+
   long getRecordCount() {
     return recordCount;
   }
@@ -55,7 +108,7 @@ final class RestorePass {
     return tombstoneCount;
   }
 
-  private void handleOutcome(long position, WriteWindow.Result result) throws IOException {
+  private void handleOutcome(long position, Key key, WriteWindow.Result result) throws IOException {
     if (result == WriteWindow.Result.CONDITION_FAILED) {
       throw new IOException(
           "record "

@@ -14,6 +14,7 @@ import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.SiteNames;
+import io.lineal.transfer.load.ClusterCursors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,24 +1,34 @@
 package io.lineal.cli;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.lineal.admin.SiteAdmin;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
+import io.lineal.core.format.LoadPart;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.transfer.BulkImporter;
 import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
+import io.lineal.transfer.FileLoad;
 import io.lineal.transfer.JsonLinesReader;
 import io.lineal.transfer.Row;
 import io.lineal.transfer.RowReader;
+import io.lineal.transfer.load.BulkLoad;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +44,8 @@ import picocli.CommandLine.Option;
     description =
         "Insert records from JSON, JSON Lines, CSV or TSV. Keys that exist or were deleted are skipped.")
 final class ImportCommand extends TransferCommand implements BulkImporter.Listener {
+  private static final Pattern PART_PATTERN = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
+
   /** A full window can wait for seconds at a cold cluster, and a retry would add to its load. */
   static final class Defaults implements IDefaultValueProvider {
     @Override
@@ -85,13 +97,34 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
           "Also replace the records of an earlier import that no client has written since.")
   private boolean overwrite;
 
+  @Option(
+      names = "--bulk",
+      description =
+          "Close a cluster that was never written, load it without its logs, and open it. Repeat the command to resume.")
+  private boolean bulk;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "With --bulk: this file is part I of N, which are all loaded at the same time.")
+  private @Nullable String part;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "ROWS",
+      description = "Send at most this many rows a second. Default: as many as the cluster takes.")
+  private @Nullable Double rowsPerSecond;
+
+  private @Nullable RateLimiter rateLimiter;
   private @Nullable ImportReceipt receipt;
   private Duration tombstoneRetention = Duration.ZERO;
   private boolean hasReceipt;
   private boolean skipsRemainingRows;
 
   @Override
-  int runWith(LinealClient client) throws IOException {
+  int runWith(LinealClient client) throws IOException, InterruptedException {
+    checkOptions();
+    rateLimiter = rowsPerSecond == null ? null : RateLimiter.create(rowsPerSecond);
     SiteAdmin admin = new SiteAdmin(client, Limits.MAX_TIMEOUT, _ -> {});
     List<Integer> unavailableSites =
         Stream.concat(
@@ -99,6 +132,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
                 admin.fetchDrainedSites().stream())
             .toList();
     int defaultSite = selectDefaultSite(client, unavailableSites);
+    BulkImporter.Settings settings =
+        new BulkImporter.Settings(
+            defaultSite, startLine, maxRejectedCount, overwrite, unavailableSites);
+    if (bulk) {
+      return loadFile(client, settings);
+    }
     receipt =
         isStandardStream()
             ? null
@@ -109,12 +148,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
         return skipLateRepeat(receipt);
       }
     }
-    BulkImporter importer =
-        new BulkImporter(
-            client,
-            new BulkImporter.Settings(
-                defaultSite, startLine, maxRejectedCount, overwrite, unavailableSites),
-            this);
+    BulkImporter importer = new BulkImporter(client, settings, this);
     boolean complete;
     try (InputStream input =
         isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {
@@ -130,6 +164,62 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
       var _ = writeReceipt(receipt);
     }
     return ExitCode.OK;
+  }
+
+  private void checkOptions() {
+    if (rowsPerSecond != null && !(rowsPerSecond > 0)) {
+      throw new IllegalArgumentException("--rate is " + rowsPerSecond + "; expected more than 0");
+    }
+    if (part != null && !bulk) {
+      throw new IllegalArgumentException("--part needs --bulk");
+    }
+    if (bulk && (overwrite || startLine != 1)) {
+      throw new IllegalArgumentException(
+          "--bulk excludes --overwrite and --start-line; to resume, repeat the same command");
+    }
+  }
+
+  private int loadFile(LinealClient client, BulkImporter.Settings settings)
+      throws IOException, InterruptedException {
+    Matcher numbers = PART_PATTERN.matcher(part == null ? "1/1" : part);
+    int number = numbers.matches() ? Integer.parseInt(numbers.group(1)) : 0;
+    int count = number == 0 ? 0 : Integer.parseInt(numbers.group(2));
+    if (number == 0 || number > count || count > LoadPart.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "--part is '%s'; expected I/N with I from 1 to N, and N up to %s"
+              .formatted(part, LoadPart.MAX_COUNT));
+    }
+    Path file = Path.of(fileName);
+    BasicFileAttributes attributes =
+        isStandardStream() ? null : Files.readAttributes(file, BasicFileAttributes.class);
+    ImportReceipt fileReceipt =
+        attributes == null ? null : ImportReceipt.read(file, keyColumn, client.awaitClusterId());
+    if (attributes == null || fileReceipt == null) {
+      throw new IllegalArgumentException("--bulk needs a regular file, which it may read again");
+    }
+    String input =
+        Arrays.asList(
+                fileReceipt.getSha256(),
+                keyColumn.toLowerCase(Locale.ROOT),
+                getFormat(),
+                delimiter,
+                quotes,
+                settings.defaultMasterSite(),
+                client.getSiteNames())
+            .toString();
+    LoadPart loadPart = new LoadPart(number - 1, count, BulkLoad.computeInputId(input));
+    FileLoad load =
+        new FileLoad(client, file, attributes, this::createReader, loadPart, settings, this);
+    load.loadRows();
+    BulkImporter.Progress progress = load.getProgress();
+    if (!load.hasCountedAllRows()) {
+      printMessage(fileName + ": the counts omit the rows that an earlier run has loaded");
+    } else if (progress.rejectedCount() == 0) {
+      fileReceipt.setRowCount(progress.importedCount() + progress.skippedCount());
+    }
+    var _ = writeReceipt(fileReceipt);
+    printResult(progress, List.of(formatCounts(progress)));
+    return progress.rejectedCount() > 0 ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   /** After a complete import, each key exists or was deleted, so a repeat has nothing to insert. */
@@ -167,13 +257,31 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   @Override
+  public void onSkippedRow(long lineNumber, Key key, String description) {
+    String keyText = escapeText(new String(key.getBytes(), StandardCharsets.UTF_8));
+    printMessage(fileName + ": line " + lineNumber + ": key \"" + keyText + "\": " + description);
+  }
+
+  @Override
+  public void onWait(String description) {
+    printProgress(() -> description);
+  }
+
+  @Override
+  public void beforeRowSent() {
+    if (rateLimiter != null) {
+      var _ = rateLimiter.acquire();
+    }
+  }
+
+  @Override
   public void onWarning(long lineNumber, String message) {
     printMessage(fileName + ": line " + lineNumber + ": warning: " + escapeText(message));
   }
 
   @Override
   public void onProgress(BulkImporter.Progress progress) {
-    printProgress(() -> formatProgress(progress));
+    printProgress(() -> bulk ? formatCounts(progress) : formatProgress(progress));
   }
 
   /** A repeat that starts within the retention can outlast it. */

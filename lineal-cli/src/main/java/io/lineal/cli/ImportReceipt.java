@@ -98,6 +98,10 @@ final class ImportReceipt {
     return rowCount == null ? OptionalLong.empty() : OptionalLong.of(rowCount);
   }
 
+  String getSha256() {
+    return contents.sha256();
+  }
+
   String describeAge() {
     return "its first import started at %s, longer ago than storage.tombstone_retention, so it could revive keys that were deleted and purged since; to import it anyway, delete %s"
         .formatted(getStartTime(), path);

@@ -66,7 +66,7 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
                 client,
                 point,
                 count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)),
-                sites -> printProgress(() -> describeWait(client, sites)))
+                description -> printProgress(() -> description))
             .restoreRecords(temporaryDirectory, resume, keepClosed);
     printResult(
         result,
@@ -88,12 +88,5 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
               + ", which it could not reach in time");
     }
     return ExitCode.OK;
-  }
-
-  /** The connected site is the one that is behind if no other is. */
-  private static String describeWait(LinealClient client, List<Integer> sites) {
-    List<Integer> awaitedSites = sites.isEmpty() ? List.of(client.getSite()) : sites;
-    return "waiting for the records to reach "
-        + String.join(", ", awaitedSites.stream().map(client::getSiteName).toList());
   }
 }

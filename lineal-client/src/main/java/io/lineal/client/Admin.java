@@ -41,6 +41,12 @@ public interface Admin {
   /** Asks a partition's leader for one page of its feed. {@link ChangeFeed} is built on this. */
   CompletableFuture<ChangePage> pullChangesAsync(PullRequest request);
 
+  /**
+   * Sends an encoded batch of a bulk load to a partition's leader, and returns the encoded result.
+   * It needs all three rights.
+   */
+  CompletableFuture<byte[]> loadRowsAsync(int partition, byte[] batch);
+
   /** Reads {@code key} from one node's replica, at the {@code ANY} level. */
   CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key);
 

@@ -7,6 +7,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.LoadFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
@@ -384,6 +385,8 @@ final class Dispatcher {
       return reply.requestId();
     } else if (frame instanceof ScanPageFrame page) {
       return page.requestId();
+    } else if (frame instanceof LoadFrame load) {
+      return load.requestId();
     } else if (frame instanceof ChangePageFrame page) {
       return page.requestId();
     } else if (frame instanceof StatusFrame status) {

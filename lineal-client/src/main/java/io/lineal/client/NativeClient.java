@@ -240,6 +240,12 @@ final class NativeClient implements LinealClient, Admin {
   }
 
   @Override
+  public CompletableFuture<byte[]> loadRowsAsync(int partition, byte[] batch) {
+    Limits.checkRange("partition", partition, 0, partitionCount - 1);
+    return transport.dispatcher.submit(new LoadCall(partition, batch));
+  }
+
+  @Override
   public CompletableFuture<ScanPage> scanDigestsAsync(int nodeId, ScanPosition position) {
     checkPosition(position);
     int partition = Slots.getPartition(position.slot(), partitionCount);

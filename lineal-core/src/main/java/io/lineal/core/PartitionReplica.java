@@ -4,6 +4,8 @@ import io.lineal.core.catchup.CopyAuditor;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.health.ReplicaHealth;
@@ -14,6 +16,7 @@ import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
+import io.lineal.core.partition.RowInstaller;
 import io.lineal.core.partition.SteadyPolicy;
 import io.lineal.core.partition.TombstoneRemover;
 import io.lineal.core.replication.IncarnationGuard;
@@ -61,6 +64,7 @@ public final class PartitionReplica implements Replica {
   private final IncarnationGuard incarnationGuard;
   private final CopyReceiver copyReceiver;
   private final CopyAuditor copyAuditor;
+  private final RowInstaller rowInstaller;
   private final StandbyReader standbyReader;
   private final MutableRead convertedRead = new MutableRead();
   private final ScanQueue scans;
@@ -99,6 +103,7 @@ public final class PartitionReplica implements Replica {
     this.incarnationGuard =
         new IncarnationGuard(partition, health.getClock(), this::hasCurrentMembership);
     this.copyReceiver = new CopyReceiver(runtime);
+    this.rowInstaller = new RowInstaller(partition, partition.rawStore(), copyReceiver::isActive);
     this.copyAuditor = new CopyAuditor(partition, partition.repairer());
     this.standbyReader = new StandbyReader(partition);
     this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
@@ -110,6 +115,7 @@ public final class PartitionReplica implements Replica {
             log,
             new CopySource(partition),
             copyReceiver,
+            rowInstaller,
             eligibility,
             health,
             new StatusInbox(runtime),
@@ -205,6 +211,29 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
+  public Status handleLoad(LoadBatch batch, Consumer<LoadResult> onResult) {
+    if (!(role instanceof Leader leader)) {
+      return Status.NOT_LEADER;
+    }
+    leader.getLoadRelay().handleLoaderBatch(batch, onResult);
+    return Status.OK;
+  }
+
+  private void handleLoadRequest(int node, Message.LoadRequest request) {
+    Consumer<LoadResult> onResult =
+        result ->
+            runtime.send(
+                node, new Message.LoadReply(request.requestId(), result.withoutDuplicates()));
+    if (!request.isForSite()) {
+      rowInstaller.submitBatch(request.batch(), onResult);
+    } else if (role instanceof Leader leader) {
+      leader.getLoadRelay().handleSiteBatch(request.batch(), onResult);
+    } else {
+      onResult.accept(LoadResult.createRefusal(LoadResult.Outcome.UNAVAILABLE, runtime.getSite()));
+    }
+  }
+
+  @Override
   public void handlePull(FeedSource.Pull pull) {
     // A restore asks where the logs end, to learn what every site must have.
     boolean findsEnd = pull.position() == null && pull.start() == PullRequest.Start.END;
@@ -227,6 +256,8 @@ public final class PartitionReplica implements Replica {
     }
     if (message instanceof Message.CopyPage page) {
       copyReceiver.handlePage(page);
+    } else if (message instanceof Message.LoadRequest request) {
+      handleLoadRequest(node, request);
     } else if (message instanceof Message.RepairRequest request) {
       partition.repairer().handleRequest(node, request);
     } else if (message instanceof Message.RepairReply reply) {
@@ -236,7 +267,7 @@ public final class PartitionReplica implements Replica {
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
       context.statusInbox().add(node, status);
     }
-    if (isReadable()) {
+    if (mayAudit()) {
       copyAuditor.handleMessage(node, message);
     }
     exchangeMembership(message, returnPath);
@@ -424,6 +455,11 @@ public final class PartitionReplica implements Replica {
     return isRestoring() ? Status.RESTORING : Status.INVALID;
   }
 
+  /** C11: during a bulk load, replicas can have different duplicates of a key. */
+  private boolean mayAudit() {
+    return isReadable() && !partition.state().getLoad().hasProvisionalRows();
+  }
+
   private boolean isReadable() {
     return eligibility.isReadable()
         && partition.state().isServing()
@@ -481,7 +517,8 @@ public final class PartitionReplica implements Replica {
     }
     role.tick();
     copyReceiver.tick();
-    if (isReadable()) {
+    rowInstaller.tick();
+    if (mayAudit()) {
       copyAuditor.tick();
     }
     checkpointTakeover();

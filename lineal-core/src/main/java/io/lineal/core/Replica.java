@@ -1,6 +1,8 @@
 package io.lineal.core;
 
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.core.format.LoadResult;
 import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
@@ -53,6 +55,12 @@ public interface Replica {
    */
   Status handleScan(
       ScanPosition from, int maxBytes, boolean hidesExpired, Consumer<ScanPage> onPage);
+
+  /**
+   * L2: stores rows of a bulk load at every replica of every site. Returns {@link Status#OK}, or a
+   * refusal with no result.
+   */
+  Status handleLoad(LoadBatch batch, Consumer<LoadResult> onResult);
 
   /** Serves one page of the change feed. Only a readable leader does. */
   void handlePull(FeedSource.Pull pull);

@@ -22,6 +22,9 @@ public sealed interface SiteCommand {
   /** W7: makes all sites refuse every request except the writes of a restore. */
   record CloseForRestore() implements SiteCommand {}
 
+  /** L1: lets a closed cluster that was never written take the rows of a bulk load. */
+  record StartLoad() implements SiteCommand {}
+
   record StartRestore() implements SiteCommand {}
 
   record FinishRestore() implements SiteCommand {}

@@ -168,7 +168,8 @@ public record SiteCondition(
               + " see `site confirm`";
       case COPYING -> "copying the records of the other sites";
       case REMOVED -> "this site was removed";
-      case RESTORING -> "a restore has not finished; if it was interrupted, run `restore --resume`";
+      case RESTORING ->
+          "a restore has not finished, or a bulk load; if it was interrupted, run `restore --resume`, or `import --bulk` again";
       case JOINING -> "waiting for the first contact with every other site, or for `site add`";
       case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
       case EXHAUSTED ->

@@ -161,6 +161,14 @@ public final class RecordFormat {
     return header;
   }
 
+  /** Returns a record of version 0 with {@code fields} and no expiry time. */
+  public static byte[] createPresent(byte[] fields, int masterSite) {
+    byte[] record = new byte[HEADER_BYTES + fields.length];
+    System.arraycopy(fields, 0, record, HEADER_BYTES, fields.length);
+    setState(record, 0, masterSite, true);
+    return record;
+  }
+
   /**
    * Returns a copy of the present record at index 0, with only the fields that match {@code
    * filter}.

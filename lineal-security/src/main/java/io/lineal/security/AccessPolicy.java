@@ -178,14 +178,15 @@ public final class AccessPolicy {
   }
 
   /** A closed cluster accepts a restore's writes, so the write right alone must not suffice. */
-  private void checkRestore() {
+  public void checkRestore() {
     boolean isAllowed = rights.containsAll(RESTORE_RIGHTS) && !isRestricted();
     if (isAuditDue(restoreAuditNanos)) {
       AUDIT.info("identity={} operation=RESTORE allowed={}", name, isAllowed);
     }
     if (!isAllowed) {
       RESTORE_RIGHTS.forEach(this::checkRight);
-      throw createRefusal("cannot restore a backup, because it has excluded fields or keys");
+      throw createRefusal(
+          "cannot restore a backup or run a bulk load, because it has excluded fields or keys");
     }
   }
 

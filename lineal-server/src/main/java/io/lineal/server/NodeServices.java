@@ -33,6 +33,7 @@ import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
 import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
+import io.lineal.protocol.admin.ReplicaCommand.StartLoad;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
@@ -151,6 +152,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       case RemoveSite _ -> replicas.submitCommand(new SiteCommand.Remove());
       case AddSite(int siteId) -> replicas.submitCommand(new SiteCommand.Add(siteId));
       case CloseForRestore _ -> replicas.submitCommand(new SiteCommand.CloseForRestore());
+      case StartLoad _ -> replicas.submitCommand(new SiteCommand.StartLoad());
       case StartRestore _ -> replicas.submitCommand(new SiteCommand.StartRestore());
       case FinishRestore _ -> replicas.submitCommand(new SiteCommand.FinishRestore());
       case SetPrefix(String prefix, String siteName) ->

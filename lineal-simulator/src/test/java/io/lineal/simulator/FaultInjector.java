@@ -53,6 +53,10 @@ final class FaultInjector {
   private record DiskLoss(Node node, long position) {}
 
   FaultInjector(Cluster cluster) {
+    this(cluster, /* drainsSites= */ true);
+  }
+
+  FaultInjector(Cluster cluster, boolean drainsSites) {
     this.cluster = cluster;
     this.environment = cluster.environment;
     Fault required = environment.drawElement(List.of(Fault.values()));
@@ -60,6 +64,7 @@ final class FaultInjector {
     this.enabledFaults =
         Stream.of(Fault.values())
             .filter(fault -> fault == required || environment.drawBoolean(probability))
+            .map(fault -> fault == Fault.DRAIN && !drainsSites ? Fault.DISK_LOSS : fault)
             .toList();
   }
 

@@ -6,6 +6,7 @@ import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
@@ -290,9 +291,17 @@ final class Node {
           key,
           version,
           this);
-    } else if (!RecordFormat.isDamaged(record, 0) && !isSuspect) {
+    } else if (!RecordFormat.isDamaged(record, 0) && !isSuspect && !isDuplicateRow(key, record)) {
       cluster.timelines.checkRecord(key, record);
     }
+  }
+
+  /** L2: a store may hold a row of a bulk load until the one with a lower number replaces it. */
+  private boolean isDuplicateRow(Key key, byte[] record) {
+    return RecordFormat.getVersion(record, 0) == 1
+        && getStatus().siteCondition().restorePhase() == RestorePhase.LOADING
+        && RecordFormat.getSequence(record, 0)
+            < cluster.timelines.getTimeline(key).getCommit(1).sequence;
   }
 
   private void handleRoutingChange() {

@@ -29,7 +29,7 @@ abstract class ScriptedScenario {
   static final Key OTHER_KEY = Key.of("other");
   static final long TIMEOUT = 9 * SECOND;
 
-  final Environment environment = new Environment(Long.getLong("simulator.scenarioSeed", 1));
+  final Environment environment;
   final Cluster cluster;
   final Client client;
   final LivenessChecker liveness;
@@ -48,6 +48,11 @@ abstract class ScriptedScenario {
   }
 
   ScriptedScenario(Configuration configuration) {
+    this(new Environment(Long.getLong("simulator.scenarioSeed", 1)), configuration);
+  }
+
+  ScriptedScenario(Environment environment, Configuration configuration) {
+    this.environment = environment;
     cluster = new Cluster(environment, configuration);
     client = new Client(cluster);
     liveness = new LivenessChecker(cluster, client);

@@ -113,6 +113,12 @@ final class Timeline {
     }
   }
 
+  /** L4: a row counts as logged, because a site's log passes it only once its disks have it. */
+  void recordLoaded(int site) {
+    loggedVersions[site] = 1;
+    everLoggedVersions[site] = 1;
+  }
+
   void startRebuild(int site) {
     loggedVersions[site] = 0;
     reissued = Commit.NEVER_EXISTED;

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Each key's committed writes in version order, taken from the logs as their entries commit. */
@@ -66,6 +67,14 @@ final class Timelines {
     Write write = new Write(request);
     writesById.put(request.writeId(), write);
     return write;
+  }
+
+  /** L2: makes a row of a bulk load its key's first version. */
+  void registerRow(Key key, Version version, int origin, long sequence) {
+    Commit commit = new Commit(version, Commit.NEVER_EXISTED, origin, sequence, 0, 0, null);
+    commit.ids.add(new Commit.MutationId(origin, sequence, origin));
+    getTimeline(key).extend(commit);
+    IntStream.range(0, siteCount).forEach(site -> getTimeline(key).recordLoaded(site));
   }
 
   Write getWrite(long writeId) {
@@ -207,7 +216,7 @@ final class Timelines {
   }
 
   private void recordChange(int site, Member member, Change change) {
-    if (change.getKind() == Change.Kind.COPY_END) {
+    if (change.raisesCursor()) {
       environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());
       environment.count(Coverage.CHECKPOINT_COPY);
       return;

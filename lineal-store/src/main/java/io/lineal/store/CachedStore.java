@@ -219,6 +219,19 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public void insertCompressed(
+      Key key, byte[] record, int length, byte[] body, int bodyOffset, int bodyLength) {
+    checkKey(key);
+    log.appendCompressed(key, record, length, body, bodyOffset, bodyLength);
+    log.getExpiries()
+        .put(key, RecordFormat.getExpiryMillis(record, 0), RecordFormat.getMasterSite(record, 0));
+    if (!isAbove(1)) {
+      cache.addClean(key, record, length);
+    }
+    evictor.scheduleIfNeeded();
+  }
+
+  @Override
   public boolean peekUncached(Key key, int deltaLength, byte[] header) {
     IndexEntry entry = log.getIndex().find(key);
     if (entry == null

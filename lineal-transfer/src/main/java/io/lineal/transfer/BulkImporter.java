@@ -3,13 +3,10 @@ package io.lineal.transfer;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
-import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.WriteRequest;
 import java.io.IOException;
-import java.util.HashSet;
+import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +43,23 @@ public final class BulkImporter {
 
   /** Receives events on the thread that runs the import. */
   public interface Listener {
-    void onRejectedRow(long lineNumber, String cause);
+    Listener SILENT = new Listener() {};
+
+    default void onRejectedRow(long lineNumber, String cause) {}
+
+    /** {@code description} says which row is skipped, and why. */
+    default void onSkippedRow(long lineNumber, Key key, String description) {}
+
+    /** Is called repeatedly while a bulk load waits. */
+    default void onWait(String description) {}
+
+    /** May block to limit the rate. */
+    default void beforeRowSent() {}
 
     /** Reports a row that is processed as usual, but that the user should check. */
-    void onWarning(long lineNumber, String message);
+    default void onWarning(long lineNumber, String message) {}
 
-    void onProgress(Progress progress);
+    default void onProgress(Progress progress) {}
 
     /**
      * Is called before each write. Returns false to count its row as skipped instead.
@@ -63,19 +71,17 @@ public final class BulkImporter {
     }
   }
 
-  private final LinealClient client;
   private final Settings settings;
   private final Listener listener;
   private final WriteWindow window;
-  private final Set<String> reportedSiteNames = new HashSet<>();
+  private final RowDecoder decoder;
   private long importedCount;
   private long skippedCount;
-  private long rejectedCount;
   private long resumeLine;
   private boolean rowsShareLines;
 
   public BulkImporter(LinealClient client, Settings settings, Listener listener) {
-    this.client = client;
+    this.decoder = new RowDecoder(client::getSiteNames, settings, listener);
     this.settings = settings;
     this.listener = listener;
     this.window = new WriteWindow(client, "line", this::countRow);
@@ -90,48 +96,26 @@ public final class BulkImporter {
   public void importRows(RowReader reader) throws IOException {
     rowsShareLines = reader.mayShareLines();
     try {
-      boolean hasMoreRows = true;
-      while (hasMoreRows) {
-        hasMoreRows = submitNextRow(reader);
-      }
+      decoder.decodeRows(reader, this::submitRow);
     } finally {
       window.awaitAll();
     }
   }
 
   public Progress getProgress() {
-    return new Progress(importedCount, skippedCount, rejectedCount, resumeLine);
+    return new Progress(importedCount, skippedCount, decoder.getRejectedCount(), resumeLine);
   }
 
-  private boolean submitNextRow(RowReader reader) throws IOException {
-    try {
-      Row row = reader.readRow();
-      if (row != null && reader.getLineNumber() >= settings.startLine()) {
-        submitRow(row, reader.getLineNumber());
-        String warning = reader.findWarning(row);
-        if (warning != null) {
-          listener.onWarning(reader.getLineNumber(), warning);
-        }
-      }
-      return row != null;
-    } catch (IllegalArgumentException e) {
-      if (reader.getLineNumber() >= settings.startLine()) {
-        rejectRow(reader.getLineNumber(), String.valueOf(e.getMessage()));
-      }
-      return true;
-    }
-  }
-
-  private void submitRow(Row row, long lineNumber) throws IOException {
-    Key key = row.decodeKey();
-    byte[] fields = row.encodeFields();
-    int masterSite = selectMasterSite(row.masterSite(), lineNumber);
+  private void submitRow(
+      Key key, byte[] fields, @Nullable Instant expiryTime, int masterSite, long lineNumber)
+      throws IOException {
     Write write =
-        Write.replace(fields).withExpiryTime(row.expiryTime()).ifImportable(settings.overwrite());
+        Write.replace(fields).withExpiryTime(expiryTime).ifImportable(settings.overwrite());
     if (!listener.permitsWrite()) {
       skippedCount++;
       return;
     }
+    listener.beforeRowSent();
     window.submit(
         key,
         masterSite == WriteRequest.AUTOMATIC_MASTER ? write : write.withMasterSite(masterSite),
@@ -139,43 +123,12 @@ public final class BulkImporter {
         lineNumber);
   }
 
-  /** A removed site has no name any more, so any unknown name may be that of a former site. */
-  private int selectMasterSite(@Nullable String siteName, long lineNumber) {
-    if (siteName == null) {
-      return settings.defaultMasterSite();
-    }
-    List<String> names = client.getSiteNames();
-    try {
-      int site = SiteNames.findSite(names, siteName);
-      if (!settings.unavailableSites().contains(site)) {
-        return site;
-      }
-    } catch (IllegalArgumentException e) {
-      if (settings.unavailableSites().stream().allMatch(site -> SiteNames.hasSite(names, site))) {
-        throw e;
-      }
-    }
-    if (reportedSiteNames.size() < Limits.MAX_SITE_COUNT && reportedSiteNames.add(siteName)) {
-      listener.onWarning(
-          lineNumber,
-          "site '%s' is drained, or not an active site of the cluster; its rows get the default home site"
-              .formatted(siteName));
-    }
-    return settings.defaultMasterSite();
-  }
-
-  private void rejectRow(long lineNumber, String cause) throws IOException {
-    listener.onRejectedRow(lineNumber, cause);
-    if (++rejectedCount > settings.maxRejectedCount()) {
-      throw new IOException("more than " + settings.maxRejectedCount() + " rows are invalid");
-    }
-  }
-
-  private void countRow(long lineNumber, WriteWindow.Result result) {
+  private void countRow(long lineNumber, Key key, WriteWindow.Result result) {
     if (result == WriteWindow.Result.APPLIED) {
       importedCount++;
     } else {
       skippedCount++;
+      listener.onSkippedRow(lineNumber, key, "skipped, because the key exists or was deleted");
     }
     if (result == WriteWindow.Result.UNKNOWN) {
       listener.onWarning(

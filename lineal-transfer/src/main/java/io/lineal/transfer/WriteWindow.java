@@ -46,7 +46,7 @@ public final class WriteWindow {
 
   /** Receives outcomes in the order of submission, on the submitting thread. */
   public interface Listener {
-    void onWritten(long position, Result result) throws IOException;
+    void onWritten(long position, Key key, Result result) throws IOException;
   }
 
   /** How a write has ended. */
@@ -59,7 +59,8 @@ public final class WriteWindow {
 
   private record Outcome(Result result, long latencyNanos) {}
 
-  private record PendingWrite(long position, int byteCount, CompletableFuture<Outcome> outcome) {}
+  private record PendingWrite(
+      long position, Key key, int byteCount, CompletableFuture<Outcome> outcome) {}
 
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final WindowLimit limit = new WindowLimit();
@@ -87,7 +88,7 @@ public final class WriteWindow {
     CompletableFuture<Outcome> outcome =
         writeWithRetries(key, write, 0, /* mayBeApplied= */ false)
             .thenApply(result -> recordAnswer(result, startNanos));
-    pendingWrites.add(new PendingWrite(position, byteCount, outcome));
+    pendingWrites.add(new PendingWrite(position, key, byteCount, outcome));
     pendingBytes += byteCount;
     while (pendingWrites.size() >= limit.getWriteCount()
         || pendingBytes >= MAX_BYTES
@@ -176,7 +177,7 @@ public final class WriteWindow {
     try {
       Outcome outcome = write.outcome().join();
       limit.onWriteFinished(outcome.latencyNanos() > MAX_LATENCY_NANOS, pendingWrites.size());
-      listener.onWritten(write.position(), outcome.result());
+      listener.onWritten(write.position(), write.key(), outcome.result());
     } catch (CompletionException e) {
       pendingWrites.clear();
       throw new IOException(

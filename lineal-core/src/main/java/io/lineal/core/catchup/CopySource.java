@@ -7,6 +7,7 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.partition.LoadState;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -171,7 +172,10 @@ public final class CopySource {
     }
 
     private boolean isMissing(int origin, long sequence) {
-      return !request.base().covers(origin, sequence);
+      // L3: a receiver could not tell from which input a provisional row is.
+      return !request.base().covers(origin, sequence)
+          && !(sequence <= LoadState.END_SEQUENCE
+              && replica.state().getLoad().hasProvisionalRows());
     }
 
     private void scanFiles() {

@@ -67,7 +67,9 @@ public record Change(byte[] bytes, int offset) {
     /** S3: the end of a checkpoint copy. */
     COPY_END,
     /** G6: a {@link Sweep}. */
-    SWEEP
+    SWEEP,
+    /** L4: the end of a bulk load, with the body of a {@link #COPY_END}. */
+    LOAD_END
   }
 
   /** What a mutation has besides its key and its record. */
@@ -129,6 +131,14 @@ public record Change(byte[] bytes, int offset) {
     return createWithoutRecord(
         Kind.COPY_END,
         output -> List.of(base, target, predecessors).forEach(vector -> vector.write(output)));
+  }
+
+  /** Encodes that the rows of a bulk load raise any state to {@code target}. */
+  public static Change createLoadEnd(SequenceVector target) {
+    return createWithoutRecord(
+        Kind.LOAD_END,
+        output ->
+            List.of(new SequenceVector(), target, target).forEach(vector -> vector.write(output)));
   }
 
   public static Change createSweep(Sweep sweep) {
@@ -222,7 +232,13 @@ public record Change(byte[] bytes, int offset) {
   /** Returns true if the change has a key and a record. */
   public boolean hasRecord() {
     Kind kind = getKind();
-    return kind != Kind.COPY_END && kind != Kind.SWEEP;
+    return kind == Kind.DELTA || kind == Kind.IMAGE || kind == Kind.COPY;
+  }
+
+  /** Returns true if the change has {@link #getCopyVectors}. */
+  public boolean raisesCursor() {
+    Kind kind = getKind();
+    return kind == Kind.COPY_END || kind == Kind.LOAD_END;
   }
 
   public boolean isTombstone() {

@@ -5,6 +5,8 @@ public enum RestorePhase {
   NONE(0),
   /** The cluster is closed, and no restore has written to it. */
   CLOSING(3),
+  /** L1: the closed cluster takes the rows of a bulk load, and no write. */
+  LOADING(4),
   /** A restore has found the closed cluster empty, and may have written to it. */
   STARTED(1),
   FINISHED(2);
@@ -31,6 +33,6 @@ public enum RestorePhase {
 
   /** Returns true if the cluster refuses the requests of clients. */
   public boolean isClosed() {
-    return this == CLOSING || this == STARTED;
+    return this == CLOSING || this == LOADING || this == STARTED;
   }
 }

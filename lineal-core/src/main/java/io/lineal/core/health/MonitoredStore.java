@@ -37,6 +37,13 @@ final class MonitoredStore extends ForwardingStore {
   }
 
   @Override
+  public void insertCompressed(
+      Key key, byte[] record, int length, byte[] body, int bodyOffset, int bodyLength) {
+    monitor.countChange(length);
+    store.insertCompressed(key, record, length, body, bodyOffset, bodyLength);
+  }
+
+  @Override
   public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
     monitor.countChange(length);
     store.putDelta(key, source, sourceOffset, length);

@@ -215,6 +215,14 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     appended.raiseTo(target);
   }
 
+  @Override
+  public void addLoadEnd(int origin, long sequence) {
+    SequenceVector target = new SequenceVector();
+    target.set(origin, sequence);
+    addCopy(Change.createLoadEnd(target));
+    appended.raiseTo(target);
+  }
+
   /** While space is low, periodic barriers would use up the reserve that a failover needs. */
   @Override
   public void addBarrier(Runnable onApplied) {

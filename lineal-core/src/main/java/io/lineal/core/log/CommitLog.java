@@ -38,6 +38,9 @@ public interface CommitLog {
 
   void addCopyEnd(SequenceVector base, SequenceVector target, SequenceVector predecessors);
 
+  /** L4: raises the cursor of {@code origin} to {@code sequence}, past the loaded rows. */
+  void addLoadEnd(int origin, long sequence);
+
   /** Runs {@code onApplied} after the commit of an entry that has not been appended yet (R4). */
   void addBarrier(Runnable onApplied);
 

@@ -6,10 +6,12 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.LoadState;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
@@ -241,6 +243,7 @@ final class MembershipExchange {
       case SiteCommand.Drain _ -> setDrain(Member.Drain.STARTED);
       case SiteCommand.Undrain _ -> setDrain(Member.Drain.NONE);
       case SiteCommand.CloseForRestore _ -> advanceRestore(RestorePhase.CLOSING);
+      case SiteCommand.StartLoad _ when mayStartLoad() -> advanceRestore(RestorePhase.LOADING);
       case SiteCommand.StartRestore _ -> advanceRestore(RestorePhase.STARTED);
       case SiteCommand.FinishRestore _ when membership.getPending().getRestorePhase().isClosed() ->
           advanceRestore(RestorePhase.FINISHED);
@@ -259,7 +262,7 @@ final class MembershipExchange {
     boolean applies =
         drain == Member.Drain.NONE
             ? own.isDrainOrdered()
-            : !own.isDrainOrdered() && !sites.isEmpty();
+            : !own.isDrainOrdered() && !sites.isEmpty() && !isLoading();
     if (own.isServing() && applies) {
       membership.setOwnMember(own.withDrain(drain));
     }
@@ -267,9 +270,31 @@ final class MembershipExchange {
 
   private void advanceRestore(RestorePhase next) {
     if (membership.getOwnMember().isServing()
-        && membership.getPending().getRestorePhase().compareTo(next) < 0) {
+        && membership.getPending().getRestorePhase().compareTo(next) < 0
+        && (!isLoading() || hasLoadEnded())) {
       membership.setOwnMember(membership.getOwnMember().withRestorePhase(next));
     }
+  }
+
+  private boolean mayStartLoad() {
+    Membership pending = membership.getPending();
+    return pending.getRestorePhase() == RestorePhase.CLOSING
+        && pending.formatLevel() == FormatLevel.CURRENT
+        && LoadState.allowsLoad(pending)
+        && new SequenceVector().covers(commitLog.getAppended());
+  }
+
+  private boolean isLoading() {
+    return membership.getPending().getRestorePhase() == RestorePhase.LOADING;
+  }
+
+  /** L4, L6: returns true once the log of every site has passed the rows, and none was lost. */
+  private boolean hasLoadEnded() {
+    Membership pending = membership.getPending();
+    return LoadState.allowsLoad(pending)
+        && replica.state().getLoad().hasPassedEnd()
+        && sites.stream()
+            .allMatch(site -> LoadState.coversRows(site.getStatus().cursor(), pending));
   }
 
   /** W7: every site keeps the phase in its own entry, because a rebuild replaces a site's entry. */

@@ -2,6 +2,8 @@ package io.lineal.core.message;
 
 import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
@@ -392,6 +394,15 @@ public sealed interface Message {
 
   /** The reply to a {@link RepairRequest}, from a replica that has an intact record. */
   record RepairReply(Key key, byte[] record) implements Message {}
+
+  /**
+   * L2: rows of a bulk load, from a leader. Their receiver checks them as it stores them.
+   *
+   * @param isForSite true if the receiver is to pass them to its standbys, and answer for those too
+   */
+  record LoadRequest(long requestId, boolean isForSite, LoadBatch batch) implements Message {}
+
+  record LoadReply(long requestId, LoadResult result) implements Message {}
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
   record CopyPage(

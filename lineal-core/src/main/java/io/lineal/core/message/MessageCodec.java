@@ -4,6 +4,8 @@ import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.Formats;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
@@ -87,6 +89,8 @@ public final class MessageCodec {
   private static final int PREFIX_REQUEST = 50;
   private static final int CALL_PROBE = 51;
   private static final int CALL_PROBE_REPLY = 52;
+  private static final int LOAD_REQUEST = 90;
+  private static final int LOAD_REPLY = 91;
   private static final int CHANGES_REQUEST = 70;
   private static final int CHANGES_REPLY = 71;
   private static final int COMMIT = 80;
@@ -215,6 +219,12 @@ public final class MessageCodec {
         output.putInt(page.digests().size());
         page.digests().forEach(digest -> writeDigest(output, digest));
       }
+      case Message.LoadRequest request -> {
+        output.putByte(LOAD_REQUEST).putLong(request.requestId()).putBoolean(request.isForSite());
+        output.putSized(request.batch().bytes());
+      }
+      case Message.LoadReply reply ->
+          reply.result().write(output.putByte(LOAD_REPLY).putLong(reply.requestId()));
       case RepairRequest request ->
           output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
       case RepairReply reply ->
@@ -314,6 +324,10 @@ public final class MessageCodec {
               input.getLong(),
               readBoolean(input) ? readPosition(input) : null,
               Stream.generate(() -> readDigest(input)).limit(Formats.readCount(input)).toList());
+      case LOAD_REQUEST ->
+          new Message.LoadRequest(
+              input.getLong(), readBoolean(input), LoadBatch.parse(readSized(input)));
+      case LOAD_REPLY -> new Message.LoadReply(input.getLong(), LoadResult.read(input));
       case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
       case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());

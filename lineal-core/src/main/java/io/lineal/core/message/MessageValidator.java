@@ -146,10 +146,12 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.RepairReply reply ->
           checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
       case Message.StandbyStatus status -> checkVectors(status.checkpointed());
+      case Message.LoadReply reply -> checkSite(reply.result().site());
       case Message.StatusRequest request -> checkRemoteSite(request.site());
       case Message.KeepAlive _,
           Message.Commit _,
           Message.ShardHeartbeat _,
+          Message.LoadRequest _,
           Message.Ping _,
           Message.CallProbe _,
           Message.MembershipRequest _,
@@ -191,7 +193,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       Change change = changes.next();
       int length = change.getLength();
       checkRange("the length of a change", length, 1, change.bytes().length - change.offset());
-      if (change.getKind() == Change.Kind.COPY_END) {
+      if (change.raisesCursor()) {
         change.getCopyVectors().forEach(this::checkVectors);
         continue;
       }

@@ -147,7 +147,7 @@ public final class Applier {
 
   /** Applies and consumes the next few changes, or returns false at a record that is not cached. */
   private boolean applyGroup(ChangeReader changes, boolean isAhead) {
-    if (changes.peek().getKind() == Change.Kind.COPY_END) {
+    if (changes.peek().raisesCursor()) {
       state.applyCopyEnd(changes.next());
       return true;
     }

@@ -1,9 +1,11 @@
 package io.lineal.core.partition;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.LoadProgress;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.time.Duration;
@@ -64,6 +66,7 @@ public final class Checkpointer {
     private final long sampleCount = state.getCursorHistory().getAddedSampleCount();
     private final long exportedSequence = state.getExportedSequence();
     private final @Nullable UnauditedCopy unauditedCopy = state.getUnauditedCopy();
+    private final LoadProgress load = state.getLoad().getProgress();
     private final long startNanos = runtime.getNanos();
     private final boolean wasRequested = requested;
     private boolean flushed;
@@ -174,6 +177,7 @@ public final class Checkpointer {
     return state.getPosition() != checkpoint.progress.position()
         || (checkpoint.unauditedCopy != null && state.getUnauditedCopy() == null)
         || state.getAppliedBytes() != checkpoint.appliedBytes
+        || !state.getLoad().getProgress().equals(checkpoint.load)
         || state.getCursorHistory().getAddedSampleCount() != checkpoint.sampleCount;
   }
 
@@ -224,6 +228,9 @@ public final class Checkpointer {
     prefix.putLong(runtime.expiryClock().getStoredLimitMillis());
     prefix.putLong(checkpoint.exportedSequence);
     UnauditedCopy.write(checkpoint.unauditedCopy, prefix);
+    if (checkpoint.progress.membership().getRestorePhase() == RestorePhase.LOADING) {
+      checkpoint.load.write(prefix);
+    }
     StoredWrites.Encoder encoder = new StoredWrites.Encoder(prefix.finish());
     if (!checkpoint.haveWritesExpired()) {
       state.getRecentWrites().store(encoder);
@@ -237,6 +244,7 @@ public final class Checkpointer {
       pending.removeFirst();
     }
     completed = checkpoint;
+    state.getLoad().setCheckpointed(checkpoint.load);
     saving = false;
     runtime.metrics().checkpoints++;
   }

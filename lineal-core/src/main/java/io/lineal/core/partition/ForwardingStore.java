@@ -89,6 +89,12 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public void insertCompressed(
+      Key key, byte[] record, int length, byte[] body, int bodyOffset, int bodyLength) {
+    store.insertCompressed(key, record, length, body, bodyOffset, bodyLength);
+  }
+
+  @Override
   public boolean peekUncached(Key key, int deltaLength, byte[] header) {
     return store.peekUncached(key, deltaLength, header);
   }

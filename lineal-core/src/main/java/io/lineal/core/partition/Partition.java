@@ -1,15 +1,21 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.LoadProgress;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
-/** The parts of a replica that every role uses. Other classes get a {@link ReplicaView}. */
+/**
+ * The parts of a replica that every role uses. Other classes get a {@link ReplicaView}.
+ *
+ * @param rawStore {@code store} with the placeholders and the purged tombstones that it hides
+ */
 public record Partition(
     ReplicaRuntime runtime,
     RecordStore store,
+    RecordStore rawStore,
     Records records,
     PartitionState state,
     Applier applier,
@@ -41,10 +47,14 @@ public record Partition(
         Optional.ofNullable(UnauditedCopy.read(input.orElseThrow()))
             .ifPresent(state::addUnauditedCopy);
       }
+      if (state.getLoad().isLoading()) {
+        state.getLoad().restoreProgress(LoadProgress.read(input.orElseThrow()));
+      }
     }
     return new Partition(
         runtime,
         new PurgedRecordFilter(new DamagedRecordFilter(store, repairer), state),
+        store,
         records,
         state,
         new Applier(runtime.scheduler(), store, records, state),

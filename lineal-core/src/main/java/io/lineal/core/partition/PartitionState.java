@@ -34,6 +34,7 @@ public final class PartitionState {
   private final History history;
   private final SequenceVector cursor;
   private final VersionRules versionRules;
+  private final LoadState load = new LoadState(this);
   private SequenceVector predecessors;
   private SequenceVector copied;
   private final long[] lastCommitTimeMillis;
@@ -231,6 +232,10 @@ public final class PartitionState {
     return multiSiteCount;
   }
 
+  public LoadState getLoad() {
+    return load;
+  }
+
   public RecentWrites getRecentWrites() {
     return recentWrites;
   }
@@ -412,6 +417,7 @@ public final class PartitionState {
     copied.raiseTo(source.copied());
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
+    load.handleLocalCopyEnd();
     exportedSequence = LogEntry.UNKNOWN_EXPORT;
     localCopyPosition = source.position();
   }

@@ -82,6 +82,7 @@ public record ReplicaRuntime(
           // It refers to the entries that were pushed before it.
           case Message.DigestRequest _ -> Lane.STREAM;
           case Message.CopyPage _, Message.MutationPage _, Message.AuditPage _ -> Lane.COPY;
+          case Message.LoadRequest _ -> Lane.COPY;
           case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
           case Message.CallProbe _, Message.CallProbeReply _, Message.DigestReply _ -> Lane.CALL;
           case Message.ChangesRequest _, Message.ChangesReply _ -> Lane.CALL;

@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.HotKeyLimiter;
@@ -181,7 +182,9 @@ final class WriteAdmission {
     } else if (!replication.getMembership().getPending().getMember(runtime.getSite()).isServing()) {
       // The site's retirement is pending, although it has not committed yet (F10).
       calls.fail(call, Status.NOT_LEADER);
-    } else if (!call.isInternal && write.isRestore() != isRestoring()) {
+    } else if (getRestorePhase() == RestorePhase.LOADING) {
+      calls.fail(call, Status.RESTORING); // L1
+    } else if (!call.isInternal && write.isRestore() != getRestorePhase().isClosed()) {
       // W7: the write was forwarded, or arrived before the restore's start or end was logged.
       calls.fail(call, write.isRestore() ? Status.INVALID : Status.RESTORING);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
@@ -199,8 +202,8 @@ final class WriteAdmission {
     return true;
   }
 
-  private boolean isRestoring() {
-    return replication.getMembership().getPending().getRestorePhase().isClosed();
+  private RestorePhase getRestorePhase() {
+    return replication.getMembership().getPending().getRestorePhase();
   }
 
   private boolean canMoveTo(int site) {

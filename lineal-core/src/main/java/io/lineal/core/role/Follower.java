@@ -206,6 +206,10 @@ final class Follower {
     while (!isCopying()
         && !uncommitted.isEmpty()
         && applier.getSubmittedPosition() < committedPosition) {
+      if (!partition.state().getLoad().mayApply(uncommitted.getFirst())) {
+        lacksImports = true; // L5: the next heartbeat starts a copy.
+        return;
+      }
       LogEntry entry = uncommitted.removeFirst();
       applier.submitEntry(entry, () -> acknowledgeEntry(entry));
     }

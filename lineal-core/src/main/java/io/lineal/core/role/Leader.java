@@ -13,6 +13,7 @@ import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.ReplicaRuntime;
+import io.lineal.core.replication.LoadRelay;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.Router;
 import io.lineal.core.spi.PartitionLog;
@@ -40,6 +41,7 @@ public final class Leader implements Role, Appender.Listener {
   private final EvacuationPolicy evacuationPolicy;
   private final TailHeartbeat tailHeartbeat;
   private final FeedSource feedSource;
+  private final LoadRelay loadRelay;
   private LeaderPhase phase = LeaderPhase.ACTIVE;
 
   /** The node to hand over to, if {@link LeaderPhase#hasSuccessor}. */
@@ -89,6 +91,15 @@ public final class Leader implements Role, Appender.Listener {
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);
     this.tailHeartbeat = new TailHeartbeat(partition, context.health(), appender, standbys);
+    this.loadRelay =
+        new LoadRelay(
+            partition,
+            writer.getEpoch(),
+            context.rowInstaller(),
+            appender,
+            leadership,
+            standbys,
+            replication);
     this.feedSource = new FeedSource(partition, writer, appender, leadership, replication);
   }
 
@@ -106,6 +117,10 @@ public final class Leader implements Role, Appender.Listener {
 
   public FeedSource getFeedSource() {
     return feedSource;
+  }
+
+  public LoadRelay getLoadRelay() {
+    return loadRelay;
   }
 
   public Standbys getStandbys() {
@@ -139,6 +154,7 @@ public final class Leader implements Role, Appender.Listener {
     }
     standbys.tick();
     siteLifecycle.tick();
+    loadRelay.tick();
     replication.tick();
     router.tick();
     if (router.isAwaitingSites()) {
@@ -219,6 +235,7 @@ public final class Leader implements Role, Appender.Listener {
       case Message.MutationPage page -> feedSource.handleMutationPage(page);
       case Message.EndRequest request -> feedSource.handleEndRequest(node, request);
       case Message.EndReply reply -> feedSource.handleEndReply(reply);
+      case Message.LoadReply reply -> loadRelay.handleReply(node, reply);
       case Message.PrefixRequest request -> siteLifecycle.handlePrefixRequest(request);
       case Message.CopyPage _ -> replication.importChanges();
       case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
@@ -335,6 +352,7 @@ public final class Leader implements Role, Appender.Listener {
     replication.close();
     router.close();
     feedSource.close();
+    loadRelay.close();
   }
 
   private void updateReadability() {

@@ -5,6 +5,7 @@ import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Applier;
 import io.lineal.core.partition.ReplicaRuntime;
+import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import java.util.List;
 import java.util.Locale;
@@ -102,6 +103,10 @@ public final class Recovery implements Role {
     }
     for (byte[] bytes : entries) {
       LogEntry logged = LogEntry.parse(bytes);
+      if (!context.partition().state().getLoad().mayApply(logged)) {
+        handleReadFailure(new LogTrimmedException(Standby.MISSING_ROWS));
+        return;
+      }
       // Prefer the pushed entry of the same epoch, which also has the payloads of imports by
       // reference (B2).
       LogEntry pushed = pushedEntries.get(applier.getSubmittedPosition() + 1);

@@ -4,6 +4,7 @@ import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.RowInstaller;
 import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.spi.PartitionLog;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ public record RoleContext(
     PartitionLog log,
     CopySource copySource,
     CopyReceiver copyReceiver,
+    RowInstaller rowInstaller,
     Eligibility eligibility,
     ReplicaHealth health,
     StatusInbox statusInbox,

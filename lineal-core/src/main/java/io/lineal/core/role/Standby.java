@@ -27,6 +27,8 @@ public final class Standby implements Role {
   private static final long RANK_DELAY_NANOS = Duration.ofMillis(150).toNanos();
   private static final long MAX_CANDIDATE_LAG_ENTRIES = 64;
 
+  static final String MISSING_ROWS = "this replica lacks rows of the bulk load, which no log has";
+
   private final RoleContext context;
   private final ReplicaRuntime runtime;
   private final Eligibility eligibility;
@@ -252,6 +254,10 @@ public final class Standby implements Role {
 
   private void openLog() {
     if (opening) {
+      return;
+    }
+    if (!rebuildRequested && context.partition().state().getLoad().needsCopy()) {
+      handleOpenFailure(new LogTrimmedException(MISSING_ROWS)); // L5
       return;
     }
     opening = true;

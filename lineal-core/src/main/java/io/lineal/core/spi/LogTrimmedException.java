@@ -4,6 +4,10 @@ package io.lineal.core.spi;
 public final class LogTrimmedException extends Exception {
   private static final long serialVersionUID = 1;
 
+  public LogTrimmedException(String message) {
+    super(message);
+  }
+
   public LogTrimmedException(long position, long firstPosition) {
     super("position " + position + " is trimmed; the log starts at " + firstPosition);
   }

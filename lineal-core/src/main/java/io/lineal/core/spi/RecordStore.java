@@ -58,6 +58,17 @@ public interface RecordStore extends RecordReader {
    */
   void put(Key key, byte[] source, int sourceOffset, int length);
 
+  /**
+   * Like {@link #put} of the first {@code length} of {@code record}, for a key that is {@link
+   * #ABSENT}. The store may write {@code body} instead of compressing the record itself.
+   *
+   * @param bodyLength that of the record as one LZ4 block, or {@code length} if it is uncompressed
+   */
+  default void insertCompressed(
+      Key key, byte[] record, int length, byte[] body, int bodyOffset, int bodyLength) {
+    put(key, record, 0, length);
+  }
+
   /** Makes {@code key} absent. Like {@link #put}, it invalidates handles. */
   void remove(Key key);
 

@@ -2,10 +2,14 @@ package io.lineal.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.core.format.LoadPart;
+import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
@@ -13,6 +17,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.core.format.RowRanges;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
@@ -83,6 +88,20 @@ class MessageCodecTest {
         new Message.StatusRequest(drawSite()),
         new Message.ShardHeartbeat(
             random.nextBoolean(), BitSet.valueOf(new long[] {drawLong(), drawLong()})),
+        new Message.LoadRequest(
+            drawLong(),
+            random.nextBoolean(),
+            LoadBatch.create(
+                new LoadPart(0, 3, drawLong()),
+                new RowRanges.Range(1, 9),
+                new ByteSink(0).put(drawBytes()))),
+        new Message.LoadReply(
+            drawLong(),
+            new LoadResult(
+                drawElement(LoadResult.Outcome.values()),
+                drawSite(),
+                RowRanges.EMPTY.with(new RowRanges.Range(1, 9)).with(new RowRanges.Range(20, 30)),
+                List.of(new LoadResult.Duplicate(drawLong(), drawLong())))),
         new Message.ChangesRequest(drawSite(), drawLong(), drawLong(), drawLong(), drawVector()),
         new Message.ChangesReply(
             drawSite(),

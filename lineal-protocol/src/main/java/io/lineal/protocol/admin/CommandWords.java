@@ -24,6 +24,7 @@ import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
 import io.lineal.protocol.admin.ReplicaCommand.RetireSite;
 import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
+import io.lineal.protocol.admin.ReplicaCommand.StartLoad;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
@@ -89,6 +90,7 @@ final class CommandWords {
           case CheckTakeover.NAME -> new CheckTakeover(readRemainingWords());
           case TakeOverSites.NAME -> new TakeOverSites(readRemainingWords());
           case CloseForRestore.NAME -> new CloseForRestore();
+          case StartLoad.NAME -> new StartLoad();
           case StartRestore.NAME -> new StartRestore();
           case FinishRestore.NAME -> new FinishRestore();
           case SetPrefix.NAME -> new SetPrefix(readWord(), readWord());

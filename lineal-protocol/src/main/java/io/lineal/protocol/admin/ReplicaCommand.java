@@ -100,6 +100,15 @@ public sealed interface ReplicaCommand extends AdminCommand {
     }
   }
 
+  record StartLoad() implements ReplicaCommand {
+    static final String NAME = "start-load";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
   record StartRestore() implements ReplicaCommand {
     static final String NAME = "start-restore";
 

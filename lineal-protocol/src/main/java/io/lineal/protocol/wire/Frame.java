@@ -22,6 +22,7 @@ public sealed interface Frame
         AdminFrame,
         PullFrame,
         ChangePageFrame,
+        LoadFrame,
         ErrorFrame {
   FrameType getType();
 

@@ -20,5 +20,6 @@ public enum FrameType {
   ADMIN,
   PULL,
   CHANGE_PAGE,
-  MULTI_READ
+  MULTI_READ,
+  LOAD
 }

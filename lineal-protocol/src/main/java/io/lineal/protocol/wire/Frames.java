@@ -11,7 +11,7 @@ public final class Frames {
   public static final int HEADER_BYTES = Integer.BYTES + 1;
 
   /** The limit on the length of a client's frame: the largest record and key, and a header. */
-  public static final int MAX_REQUEST_LENGTH = FieldsFormat.MAX_BYTES + Limits.MAX_KEY_BYTES + 64;
+  public static final int MAX_REQUEST_LENGTH = FieldsFormat.MAX_BYTES + Limits.MAX_KEY_BYTES + 128;
 
   /** The limit on the length of a storage node's frame. */
   public static final int MAX_LENGTH = 17 << 20;
@@ -109,6 +109,7 @@ public final class Frames {
       case STATUS -> new StatusFrame(in.readLongLE(), FrameEncoding.readString(in));
       case PEER -> PeerFrame.read(in);
       case ADMIN -> AdminFrame.read(in);
+      case LOAD -> LoadFrame.read(in);
       case PULL -> PullFrame.read(in);
       case CHANGE_PAGE -> ChangePageFrame.read(in);
     };

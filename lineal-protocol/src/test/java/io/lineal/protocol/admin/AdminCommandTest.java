@@ -35,6 +35,7 @@ class AdminCommandTest {
           "remove-site",
           "add-site 3",
           "take-over-sites eu us",
+          "start-load",
           "start-restore",
           "finish-restore",
           "set-prefix user: eu",

@@ -114,6 +114,7 @@ class FramesTest {
               1,
               new ScanPage(List.of(new ScanPage.Entry(KEY, FIELDS)), ScanPosition.atSlot(16383))),
           new ScanPageFrame(1, new ScanPage(List.of(), null), true),
+          new LoadFrame(1, 1023, FIELDS),
           new PullFrame(1, new PullRequest(1023, FIELDS, PullRequest.Start.END, false)),
           new ChangePageFrame(
               1,

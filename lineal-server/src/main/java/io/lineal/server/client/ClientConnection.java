@@ -15,6 +15,7 @@ import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.LoadFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PullFrame;
@@ -243,6 +244,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       }
       case ScanFrame scan -> pageRequests.handleScan(scan);
       case PullFrame pull -> pageRequests.handlePull(pull);
+      case LoadFrame load -> pageRequests.handleLoad(load);
       case PingFrame ping -> sendPong(ping.token());
       case StatusRequestFrame request -> controlRequests.handleStatusRequest(request.requestId());
       case AdminFrame command -> controlRequests.handleAdminCommand(command);

@@ -1,9 +1,12 @@
 package io.lineal.server.client;
 
 import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.format.LoadBatch;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.LoadFrame;
 import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
@@ -13,7 +16,7 @@ import io.lineal.server.replica.ReplicaRunner;
 import java.util.function.Consumer;
 
 /**
- * Checks one connection's scans and pulls, and passes them to replicas.
+ * Checks one connection's scans, pulls and bulk loads, and passes them to replicas.
  *
  * @param sender may be called on any thread
  */
@@ -54,6 +57,23 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
         pull.requestId(),
         Slots.getFirstSlot(pull.request().partition(), partitionCount),
         replica -> replica.submitPull(pull, position, onAnswer));
+  }
+
+  void handleLoad(LoadFrame load) {
+    int partitionCount = service.getTopology().getPartitionCount();
+    LoadBatch batch;
+    try {
+      authorizer.principal().getPolicy().checkRestore();
+      Limits.checkRange("partition", load.partition(), 0, partitionCount - 1);
+      batch = LoadBatch.parse(load.body());
+    } catch (IllegalArgumentException | AccessException e) {
+      sender.accept(Refusals.createForException(load.requestId(), e));
+      return;
+    }
+    submitToReplica(
+        load.requestId(),
+        Slots.getFirstSlot(load.partition(), partitionCount),
+        replica -> replica.submitLoad(load, batch, sender));
   }
 
   private void submitToReplica(long requestId, int slot, Consumer<ReplicaRunner> submission) {

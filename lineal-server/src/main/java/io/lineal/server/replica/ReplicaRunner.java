@@ -6,6 +6,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.LoadBatch;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
@@ -17,6 +18,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.LoadFrame;
 import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
@@ -217,6 +219,25 @@ public final class ReplicaRunner {
                     frame.request().start(),
                     page -> answer.accept(new ChangePageFrame(requestId, page)),
                     status -> answer.accept(createPullRefusal(requestId, status)))));
+  }
+
+  /** Like {@link #submitScan}. {@code batch} is the parsed body, whose size the replica limits. */
+  public void submitLoad(LoadFrame frame, LoadBatch batch, Consumer<Frame> onAnswer) {
+    long requestId = frame.requestId();
+    int partition = frame.partition();
+    Consumer<Consumer<Frame>> handler =
+        answer -> {
+          Status status =
+              replica.handleLoad(
+                  batch,
+                  result -> answer.accept(new LoadFrame(requestId, partition, result.encode())));
+          if (status != Status.OK) {
+            answer.accept(ReplyFrame.createRefusal(requestId, status));
+          }
+        };
+    shard.dispatch(
+        () ->
+            startPageRequest(requestId, answer -> Replies.deliverFrame(onAnswer, answer), handler));
   }
 
   private static Frame createPullRefusal(long requestId, Status status) {

@@ -197,6 +197,23 @@ public final class RecordLog {
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
     int entryLength =
         EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
+    addRecordEntry(buffer, key, record, length, entryLength);
+  }
+
+  /** Like {@link #appendRecord}, with the body that {@link EntryCodec} would store. */
+  public void appendCompressed(
+      Key key, byte[] record, int length, byte[] body, int bodyOffset, int bodyLength) {
+    SegmentWriter.Buffer buffer =
+        reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, bodyLength));
+    int offset = buffer.getEndIndex();
+    System.arraycopy(
+        body, bodyOffset, buffer.bytes(), EntryCodec.getBodyOffset(key, offset), bodyLength);
+    int entryLength = EntryCodec.encodeHeader(key, length, bodyLength, buffer.bytes(), offset);
+    addRecordEntry(buffer, key, record, length, entryLength);
+  }
+
+  private void addRecordEntry(
+      SegmentWriter.Buffer buffer, Key key, byte[] record, int length, int entryLength) {
     contents.addEntry(
         key,
         writer.addEntry(

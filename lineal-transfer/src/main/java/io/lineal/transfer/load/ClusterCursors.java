@@ -1,4 +1,4 @@
-package io.lineal.backup;
+package io.lineal.transfer.load;
 
 import static java.util.stream.Collectors.joining;
 
@@ -12,9 +12,9 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** For each partition, the last sequence of each origin site. An omitted sequence is 0. */
-record ClusterCursors(List<List<Long>> partitions) {
+public record ClusterCursors(List<List<Long>> partitions) {
   /** Returns the cursors of {@code pages}, which are indexed by partition. */
-  static ClusterCursors fromPages(List<ChangePage> pages) {
+  public static ClusterCursors fromPages(List<ChangePage> pages) {
     return new ClusterCursors(
         IntStream.range(0, pages.size())
             .mapToObj(index -> FeedCursor.parse(pages.get(index).position(), index, pages.size()))
@@ -23,7 +23,7 @@ record ClusterCursors(List<List<Long>> partitions) {
   }
 
   /** Parses the result of {@link #encode}. */
-  static ClusterCursors parse(String text) {
+  public static ClusterCursors parse(String text) {
     return new ClusterCursors(
         Arrays.stream(text.split(";", -1)).map(ClusterCursors::parseCursor).toList());
   }
@@ -35,10 +35,14 @@ record ClusterCursors(List<List<Long>> partitions) {
         .toList();
   }
 
-  String encode() {
+  public String encode() {
     return partitions.stream()
         .map(cursor -> cursor.stream().map(String::valueOf).collect(joining(",")))
         .collect(joining(";"));
+  }
+
+  public boolean isZero() {
+    return partitions.stream().flatMap(List::stream).allMatch(sequence -> sequence == 0);
   }
 
   boolean isCoveredBy(int partition, List<Long> cursor) {
@@ -46,12 +50,12 @@ record ClusterCursors(List<List<Long>> partitions) {
   }
 
   /** Returns true if these cursors have no mutation that {@code other} lacks. */
-  boolean isCoveredBy(ClusterCursors other) {
+  public boolean isCoveredBy(ClusterCursors other) {
     return isCoveredBy(other, LongUnaryOperator.identity());
   }
 
   /** Returns true if a site has been rebuilt or taken over since {@code earlier}. */
-  boolean hasLostSiteSince(ClusterCursors earlier) {
+  public boolean hasLostSiteSince(ClusterCursors earlier) {
     return !isCoveredBy(earlier, Member::getIncarnationOf);
   }
 

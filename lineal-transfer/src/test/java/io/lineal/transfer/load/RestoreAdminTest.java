@@ -1,4 +1,4 @@
-package io.lineal.backup;
+package io.lineal.transfer.load;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,18 +1,21 @@
-package io.lineal.backup;
+package io.lineal.transfer.load;
 
 import io.lineal.client.Admin;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
+import io.lineal.protocol.admin.ReplicaCommand.StartLoad;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
@@ -20,10 +23,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,35 +37,70 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads a cluster's {@code restore.generation}, and reads and advances its restore phase (W7). */
-record RestoreAdmin(Admin admin) {
+public record RestoreAdmin(Admin admin) {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration UNDRAIN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** All nodes agree on the generation. */
-  int fetchGeneration() throws IOException, InterruptedException {
+  public int fetchGeneration() throws IOException, InterruptedException {
     return fetchStatuses().getFirst().generation();
   }
 
   /** Returns the latest phase of any partition. */
-  RestorePhase fetchPhase() throws IOException, InterruptedException {
+  public RestorePhase fetchPhase() throws IOException, InterruptedException {
+    return Collections.max(fetchPhases());
+  }
+
+  /** Returns the phase of each partition, in any order. */
+  List<RestorePhase> fetchPhases() throws IOException, InterruptedException {
+    return fetchAllConditions().stream().map(SiteCondition::restorePhase).toList();
+  }
+
+  private List<SiteCondition> fetchAllConditions() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       List<SiteCondition> conditions = fetchConditions();
       if (conditions.size() == admin.getPartitionCount()) {
-        return conditions.stream()
-            .map(SiteCondition::restorePhase)
-            .max(RestorePhase::compareTo)
-            .orElseThrow();
+        return conditions;
       }
       sleepUnlessExpired(startNanos, "a partition has no leader");
     }
   }
 
+  /** L4: returns the origin of loaded rows. */
+  int fetchLowestSite() throws IOException, InterruptedException {
+    SiteCondition condition = fetchAllConditions().getFirst();
+    return Stream.concat(condition.activeSites().stream(), condition.inactiveSites().stream())
+        .min(Integer::compare)
+        .orElseThrow();
+  }
+
+  /** L1: returns why the cluster cannot start a bulk load, if it cannot. */
+  public Optional<String> findLoadObstacle() throws IOException, InterruptedException {
+    // The connected site's own cursors need no answer of another site.
+    if (fetchLeaders().stream()
+            .flatMap(leader -> leader.cursor().stream())
+            .anyMatch(sequence -> sequence > 0)
+        || !fetchEnds().isZero()) {
+      return Optional.of("it has been written to, or has lost a site");
+    }
+    int currentVersion = LogEntry.getFormatVersion(FormatLevel.CURRENT);
+    if (fetchStatuses().stream()
+        .noneMatch(status -> status.formats().getOrDefault("log_entry", 0) >= currentVersion)) {
+      return Optional.of("its upgrade has not been finalized");
+    }
+    return fetchAllConditions().stream().anyMatch(condition -> !condition.drainedSites().isEmpty())
+            || fetchInactiveSites().contains(fetchLowestSite())
+        ? Optional.of("a site is drained, or its first site was removed")
+        : Optional.empty();
+  }
+
   /** A drained site takes no records. The news of an undrain takes a moment to arrive. */
-  void checkUndrained() throws IOException, InterruptedException {
+  public void checkUndrained() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (fetchConditions().stream().anyMatch(condition -> !condition.drainedSites().isEmpty())) {
       if (System.nanoTime() - startNanos > UNDRAIN_TIMEOUT.toNanos()) {
@@ -72,29 +112,29 @@ record RestoreAdmin(Admin admin) {
   }
 
   /** Returns the sites that were removed or taken over, and so can master no record. */
-  Set<Integer> fetchInactiveSites() throws IOException, InterruptedException {
+  public Set<Integer> fetchInactiveSites() throws IOException, InterruptedException {
     return fetchConditions().stream()
         .flatMap(condition -> condition.inactiveSites().stream())
         .collect(Collectors.toSet());
   }
 
   /** Returns once every site refuses the requests of clients. */
-  void closeCluster() throws IOException, InterruptedException {
-    advancePhase(new CloseForRestore(), RestorePhase.CLOSING);
+  public void closeCluster() throws IOException, InterruptedException {
+    advancePhase(RestorePhase.CLOSING);
   }
 
   /** Returns once every site has logged that a restore may have written to the closed cluster. */
-  void startRestore() throws IOException, InterruptedException {
-    advancePhase(new StartRestore(), RestorePhase.STARTED);
+  public void startRestore() throws IOException, InterruptedException {
+    advancePhase(RestorePhase.STARTED);
   }
 
   /** Returns once every site serves. */
-  void finishRestore() throws IOException, InterruptedException {
-    advancePhase(new FinishRestore(), RestorePhase.FINISHED);
+  public void finishRestore() throws IOException, InterruptedException {
+    advancePhase(RestorePhase.FINISHED);
   }
 
   /** W6: returns cursors that cover every write that any site had ordered before the call. */
-  ClusterCursors fetchEnds() throws IOException, InterruptedException {
+  public ClusterCursors fetchEnds() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Map<Integer, ChangePage> ends = new TreeMap<>();
     while (true) {
@@ -128,7 +168,7 @@ record RestoreAdmin(Admin admin) {
    * Returns once every site of the closed cluster has applied {@code ends}. It waits for as long as
    * all sites are reachable, and passes those that are behind to {@code onWait}.
    */
-  void awaitReplication(ClusterCursors ends, Consumer<List<Integer>> onWait)
+  public void awaitReplication(ClusterCursors ends, Consumer<List<Integer>> onWait)
       throws IOException, InterruptedException {
     long reachableNanos = System.nanoTime();
     BitSet finishedPartitions = new BitSet();
@@ -167,30 +207,47 @@ record RestoreAdmin(Admin admin) {
     return leader.sites().stream().allMatch(ReplicaStatus.SiteLag::reachable);
   }
 
-  private void advancePhase(ReplicaCommand command, RestorePhase expected)
-      throws IOException, InterruptedException {
+  private void advancePhase(RestorePhase expected) throws IOException, InterruptedException {
+    reachPhase(expected);
+    checkNotPassed(fetchPhase(), expected);
+  }
+
+  /** Returns once every site has logged {@code phase} or a later one. */
+  void reachPhase(RestorePhase phase) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (true) {
-      var _ = callAllNodes(node -> admin.runCommandAsync(node, command));
-      List<SiteCondition> conditions = fetchConditions();
-      for (SiteCondition condition : conditions) {
-        checkNotPassed(condition.restorePhase(), expected);
-      }
-      long confirmedCount =
-          conditions.stream()
-              .filter(
-                  condition ->
-                      condition.restorePhase() == expected && condition.awaitedSites().isEmpty())
-              .count();
-      if (confirmedCount == admin.getPartitionCount()) {
-        return;
-      }
-      sleepUnlessExpired(startNanos, "not every site has logged " + command.toWords().getFirst());
+    while (!tryReachPhase(phase)) {
+      sleepUnlessExpired(
+          startNanos, "not every site has logged " + createCommand(phase).toWords().getFirst());
     }
   }
 
+  /** Orders {@code phase}, and returns true if every site has logged it or a later one. */
+  boolean tryReachPhase(RestorePhase phase) throws IOException, InterruptedException {
+    ReplicaCommand command = createCommand(phase);
+    var _ = callAllNodes(node -> admin.runCommandAsync(node, command));
+    long confirmedCount =
+        fetchConditions().stream()
+            .filter(
+                condition ->
+                    condition.restorePhase().compareTo(phase) > 0
+                        || (condition.restorePhase() == phase
+                            && condition.awaitedSites().isEmpty()))
+            .count();
+    return confirmedCount == admin.getPartitionCount();
+  }
+
+  private static ReplicaCommand createCommand(RestorePhase phase) {
+    return switch (phase) {
+      case CLOSING -> new CloseForRestore();
+      case LOADING -> new StartLoad();
+      case STARTED -> new StartRestore();
+      case FINISHED -> new FinishRestore();
+      case NONE -> throw new IllegalArgumentException("no command orders the phase NONE");
+    };
+  }
+
   /** Throws if {@code phase} is beyond the one that this restore has ordered. */
-  static void checkNotPassed(RestorePhase phase, RestorePhase ordered) throws IOException {
+  public static void checkNotPassed(RestorePhase phase, RestorePhase ordered) throws IOException {
     if (phase.compareTo(ordered) > 0) {
       throw new IOException(
           phase == RestorePhase.FINISHED
@@ -205,7 +262,7 @@ record RestoreAdmin(Admin admin) {
       throw new IOException(
           String.format(
               Locale.ROOT,
-              "after %d s, %s; see `site status`, and continue with --resume",
+              "after %d s, %s; see `site status`, and then resume",
               TIMEOUT.toSeconds(),
               cause));
     }
