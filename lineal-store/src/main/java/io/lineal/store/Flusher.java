@@ -33,6 +33,14 @@ final class Flusher {
   /** Evictions and the cleaner write dirty cells too, which changes the pace. */
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** In this last part of its duration, a flush cannot make up for a pause by a higher rate. */
+  private static final int FINAL_PHASE_DIVISOR = 5;
+
+  /** A flush may then end later by this part of its duration, for which the log has space. */
+  private static final int MAX_EXTENSION_DIVISOR = 12;
+
+  private static final long MAX_CONGESTION_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
   private final RecordCache cache;
   private final RecordLog log;
   private final WriteBack writeBack;
@@ -55,7 +63,24 @@ final class Flusher {
 
   private boolean paused;
 
-  private record Flush(long deadlineNanos, Runnable onDurable) {}
+  private static final class Flush {
+    private final long finalPhaseNanos;
+    private final Runnable onDurable;
+    private long deadlineNanos;
+    private long remainingExtensionNanos;
+
+    Flush(long startNanos, long durationNanos, Runnable onDurable) {
+      this.onDurable = onDurable;
+      finalPhaseNanos = durationNanos / FINAL_PHASE_DIVISOR;
+      deadlineNanos = startNanos + durationNanos;
+      remainingExtensionNanos = durationNanos / MAX_EXTENSION_DIVISOR;
+    }
+
+    /** Returns the part of a pause from {@code nowNanos} that lies in the final phase. */
+    long computeExtensionNanos(long nowNanos, long pauseNanos) {
+      return Math.clamp(nowNanos + pauseNanos - (deadlineNanos - finalPhaseNanos), 0, pauseNanos);
+    }
+  }
 
   Flusher(RecordCache cache, RecordLog log, WriteBack writeBack, StoreTasks tasks) {
     this.cache = cache;
@@ -69,7 +94,7 @@ final class Flusher {
   void startFlush(long durationNanos, Runnable onDurable) {
     dirtyRecords.closeGroup();
     dirtyDeltas.closeGroup();
-    flushes.add(new Flush(tasks.getNanos() + durationNanos, onDurable));
+    flushes.add(new Flush(tasks.getNanos(), durationNanos, onDurable));
     if (flushes.size() == 1) {
       stepNanos = tasks.getNanos();
       stepCellCount = 0;
@@ -81,7 +106,7 @@ final class Flusher {
 
   void expediteOldestFlush() {
     if (committingCount == 0 && !flushes.isEmpty()) {
-      flushes.set(0, new Flush(stepNanos, flushes.getFirst().onDurable()));
+      flushes.set(0, new Flush(stepNanos, 0, flushes.getFirst().onDurable));
       endPause();
     }
   }
@@ -114,7 +139,7 @@ final class Flusher {
       startPause(Math.min(pauseNanos, MAX_PAUSE_NANOS));
     } else if (!writeBack.canWrite()) {
       tasks.schedule(WriteBack.POLL_NANOS, this::runStep);
-    } else {
+    } else if (!tryPauseForCongestion()) {
       writeOldestCells(
           periodNanos < stepCellCount * URGENT_CELL_PERIOD_NANOS ? URGENT_STEP_BYTES : STEP_BYTES);
       commitWrittenFlushes();
@@ -124,13 +149,34 @@ final class Flusher {
     }
   }
 
+  /** Pauses while the disk is slow, unless a flush would then end too late. */
+  private boolean tryPauseForCongestion() {
+    long pauseNanos = Math.min(tasks.getWritePauseNanos(), MAX_CONGESTION_PAUSE_NANOS);
+    if (pauseNanos == 0) {
+      return false;
+    }
+    long nowNanos = tasks.getNanos();
+    for (Flush flush : flushes) {
+      if (flush.computeExtensionNanos(nowNanos, pauseNanos) > flush.remainingExtensionNanos) {
+        return false;
+      }
+    }
+    for (Flush flush : flushes) {
+      long extensionNanos = flush.computeExtensionNanos(nowNanos, pauseNanos);
+      flush.deadlineNanos += extensionNanos;
+      flush.remainingExtensionNanos -= extensionNanos;
+    }
+    startPause(pauseNanos);
+    return true;
+  }
+
   /** Returns the longest period at which steps like the last one finish every flush in time. */
   private long computeStepPeriodNanos() {
     double periodNanos = Double.MAX_VALUE;
     long cellCount = 0;
     for (int index = 0; index < flushes.size(); index++) {
       cellCount += countDirtyCells(index);
-      double remainingNanos = flushes.get(index).deadlineNanos() - stepNanos;
+      double remainingNanos = flushes.get(index).deadlineNanos - stepNanos;
       periodNanos =
           Math.min(periodNanos, remainingNanos * stepCellCount / (cellCount + stepCellCount + 1));
     }
@@ -187,7 +233,7 @@ final class Flusher {
       log.commit(
           () -> {
             committingCount--;
-            flush.onDurable().run();
+            flush.onDurable.run();
           });
     }
   }

@@ -7,6 +7,7 @@ import io.lineal.protocol.Slots;
 import io.lineal.store.disk.AioReader;
 import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.disk.DirectDirectory;
+import io.lineal.store.disk.DiskCongestion;
 import io.lineal.store.disk.DiskReader;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.disk.ThreadedReader;
@@ -59,6 +60,7 @@ public final class StoreEngine implements AutoCloseable {
   private final Map<Integer, PagePool> pagePools = new ConcurrentHashMap<>();
 
   private final AtomicLong offeredBytes = new AtomicLong();
+  private final DiskCongestion congestion = new DiskCongestion(System.nanoTime());
   private final ExecutorService readThreads = createReadThreads();
 
   /** Each store has at most one write in progress. */
@@ -120,7 +122,7 @@ public final class StoreEngine implements AutoCloseable {
       Consumer<Throwable> onFailure)
       throws IOException {
     PartitionPaths paths = prepareStore(partition, slots);
-    StoreTasks tasks = new StoreTasks(owner, reader, onFailure);
+    StoreTasks tasks = new StoreTasks(owner, reader, congestion, onFailure);
     CachedStore store = openStore(paths, slots, tasks, cacheBytes, this::divideCache);
     stores.put(partition, store);
     divideCache();
@@ -198,7 +200,8 @@ public final class StoreEngine implements AutoCloseable {
   private OfflineStore openOffline(PartitionPaths paths, SlotRange slots) throws IOException {
     return new OfflineStore(
         (owner, onFailure) -> {
-          StoreTasks tasks = new StoreTasks(owner, createThreadedReader(owner), onFailure);
+          StoreTasks tasks =
+              new StoreTasks(owner, createThreadedReader(owner), congestion, onFailure);
           CachedStore store = openStore(paths, slots, tasks, OFFLINE_CACHE_BYTES, () -> {});
           tasks.execute(store::start);
           return store;

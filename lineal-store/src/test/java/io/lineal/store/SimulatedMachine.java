@@ -3,6 +3,7 @@ package io.lineal.store;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
+import io.lineal.store.disk.DiskCongestion;
 import io.lineal.store.disk.DiskReader;
 import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreFile;
@@ -59,7 +60,9 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
       LongSupplier diskNanos)
       throws IOException {
     Executor disk = task -> schedule(diskNanos.getAsLong(), task);
-    StoreTasks tasks = new StoreTasks(this, createReader(disk), cause -> failure = cause);
+    StoreTasks tasks =
+        new StoreTasks(
+            this, createReader(disk), new DiskCongestion(nanos), cause -> failure = cause);
     RecordLog log = RecordLog.open(directory, SLOTS, segmentBytes, pool, tasks, disk);
     store =
         new CachedStore(

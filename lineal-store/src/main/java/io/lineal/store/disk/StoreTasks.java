@@ -17,12 +17,18 @@ public final class StoreTasks {
 
   private final Scheduler owner;
   private final DiskReader reader;
+  private final DiskCongestion congestion;
   private final Consumer<Throwable> onFailure;
   private final Deque<Read> unfinishedReads = new ArrayDeque<>();
   private volatile boolean stopped;
   private long readCount;
 
-  public StoreTasks(Scheduler owner, DiskReader reader, Consumer<Throwable> onFailure) {
+  public StoreTasks(
+      Scheduler owner,
+      DiskReader reader,
+      DiskCongestion congestion,
+      Consumer<Throwable> onFailure) {
+    this.congestion = congestion;
     this.owner = owner;
     this.reader = reader;
     this.onFailure = onFailure;
@@ -63,6 +69,16 @@ public final class StoreTasks {
 
   public boolean isInReadBurst() {
     return reader.isInBurst();
+  }
+
+  /** Returns how much longer writes that can wait should leave the disk to commits, or 0. */
+  public long getWritePauseNanos() {
+    return congestion.getPauseNanos(getNanos());
+  }
+
+  void recordWrite(long startNanos) {
+    long nowNanos = getNanos();
+    congestion.recordWrite(nowNanos - startNanos, nowNanos);
   }
 
   public boolean isReadStalled() {

@@ -31,7 +31,13 @@ public final class WriteQueue {
     void run() throws IOException;
   }
 
-  private record Operation(DiskAction action, boolean repeatable, Runnable onDone) {}
+  private enum Kind {
+    WRITE,
+    SYNC,
+    OTHER
+  }
+
+  private record Operation(DiskAction action, Kind kind, Runnable onDone) {}
 
   public WriteQueue(StoreTasks tasks, Executor threads) {
     this.tasks = tasks;
@@ -48,7 +54,12 @@ public final class WriteQueue {
   }
 
   public void submit(DiskAction action, Runnable onDone) {
-    addOperation(new Operation(action, /* repeatable= */ true, onDone));
+    addOperation(new Operation(action, Kind.OTHER, onDone));
+  }
+
+  /** Submits one write without a sync, whose latency measures {@link DiskCongestion}. */
+  public void submitWrite(DiskAction write, Runnable onDone) {
+    addOperation(new Operation(write, Kind.WRITE, onDone));
   }
 
   /**
@@ -56,7 +67,7 @@ public final class WriteQueue {
    * dropped those writes, and would let a second sync succeed without them.
    */
   public void submitSync(DiskAction sync) {
-    addOperation(new Operation(sync, /* repeatable= */ false, () -> {}));
+    addOperation(new Operation(sync, Kind.SYNC, () -> {}));
   }
 
   public boolean isStalled() {
@@ -87,7 +98,7 @@ public final class WriteQueue {
       operation.action().run();
       tasks.execute(this::handleSuccess);
     } catch (IOException e) {
-      tasks.execute(operation.repeatable() ? () -> handleError(e) : () -> tasks.fail(e));
+      tasks.execute(operation.kind() != Kind.SYNC ? () -> handleError(e) : () -> tasks.fail(e));
     } catch (RuntimeException | Error e) {
       tasks.execute(() -> tasks.fail(e));
     }
@@ -99,6 +110,9 @@ public final class WriteQueue {
       LOG.info("The store's writes succeed again");
     }
     Operation operation = operations.remove();
+    if (operation.kind() == Kind.WRITE) {
+      tasks.recordWrite(attemptNanos);
+    }
     if (!operations.isEmpty()) {
       startAttempt();
     }

@@ -78,12 +78,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
-    boolean inBurst = tasks.isInReadBurst();
-    if (inBurst && tasks.getNanos() - urgencyNanos > POLL_NANOS) {
+    boolean isDiskBusy = tasks.isInReadBurst() || tasks.getWritePauseNanos() > 0;
+    if (isDiskBusy && tasks.getNanos() - urgencyNanos > POLL_NANOS) {
       updateUrgency(listCandidates()); // A burst may never end, and dead entries keep accumulating.
     }
     double urgency = Math.max(policy.getUrgency(), MIN_URGENCY);
-    boolean due = urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !inBurst;
+    boolean due = urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !isDiskBusy;
     boolean ready = log.hasRoom() && (due || urgency > 1);
     if (ready) {
       stepNanos = tasks.getNanos();

@@ -164,7 +164,7 @@ final class SegmentWriter {
   private void submitWrite(Buffer source, int length, Runnable onWritten) {
     byte[] bytes = source.bytes();
     submittedBytes += bytes.length;
-    writes.submit(
+    writes.submitWrite(
         () -> source.segment().getFile().write(source.fileOffset(), bytes, length),
         () -> {
           onWritten.run();
