@@ -131,6 +131,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Measuring the speed goals](speed-measurements.md)
 - [Where the main job's time goes](where-the-time-goes.md), and [after the fence check](time-after-the-fence-check.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
+- [A generator that costs its share](generator-share.md)
+- [Auditing by digests that the nodes compute](slot-digests.md)
 - [Comparing with Valkey and MongoDB](peers.md)
 - [YCSB as an outside check](ycsb.md)
 - [Running 26 JVMs on one machine](local-cluster.md)

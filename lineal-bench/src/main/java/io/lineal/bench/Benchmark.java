@@ -11,6 +11,7 @@ import io.lineal.bench.verify.Audit;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.FinalState;
 import io.lineal.bench.verify.InitialScan;
+import io.lineal.bench.verify.ScanFailedException;
 import io.lineal.bench.verify.StateFile;
 import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.KeyOwnership;
@@ -153,7 +154,13 @@ public final class Benchmark {
     }
     listener.onPhase("audit");
     FinalState finalState = new FinalState(driver, state);
-    Audit.Summary audit = Audit.auditStore(driver, state, finalState);
+    Audit.Summary audit = Audit.Summary.NONE;
+    try {
+      audit = Audit.auditStore(driver, state, finalState);
+    } catch (ScanFailedException e) {
+      // The run fails, but its measurements are kept.
+      failures.add("the audit did not finish: " + e.getMessage());
+    }
     Path statePath = findStatePath(state);
     if (statePath != null) {
       finalState.save(statePath);

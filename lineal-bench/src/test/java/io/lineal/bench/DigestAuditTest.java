@@ -92,6 +92,29 @@ class DigestAuditTest {
     assertThat(report.audit().scannedSlotCount() == 1).isEqualTo(hasDigests);
   }
 
+  @Test
+  void auditThatCannotReadAReplicaFailsTheRunAndKeepsItsMeasurements() throws Exception {
+    FakeStore store = new FakeStore(Bug.NONE);
+    TrafficListener listener =
+        new TrafficListener() {
+          @Override
+          public void onEnd() {
+            store.alterRecords(
+                false,
+                (_, _) -> {
+                  throw new IllegalStateException("the node is down");
+                });
+          }
+        };
+
+    Report report =
+        createBenchmark(new FakeDriver(store), WRITES).run(BenchmarkTest.RATE, listener);
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.failedLimits()).anyMatch(limit -> limit.contains("the audit did not finish"));
+    assertThat(report.goodOpsPerSecond()).isPositive();
+  }
+
   private static byte[] alterRecord(byte[] record, Alteration alteration) {
     RecordCodec codec = new RecordCodec(WRITES.record());
     int[] writeIds = new int[WRITES.record().fieldCount()];

@@ -21,8 +21,11 @@ public final class RecordPass implements AutoCloseable {
   private final RecordLog log;
   private final ObjLongConsumer<Key> moveListener = this::handleMove;
 
-  /** The keys that were read, and have since been written again at an address still to be read. */
-  private final Set<Key> movedKeys = new HashSet<>();
+  /**
+   * The hashes of the keys that were read, and have since been written at an address still to be
+   * read. A collision omits a key, with a probability of 2^-64 for each pair.
+   */
+  private final Set<Long> movedKeyHashes = new HashSet<>();
 
   private FilePosition filePosition = FilePosition.START;
   private @Nullable ScanPosition keyPosition;
@@ -40,7 +43,7 @@ public final class RecordPass implements AutoCloseable {
 
   /** Returns the number of keys that the pass keeps on the heap. */
   public int getMovedKeyCount() {
-    return movedKeys.size();
+    return movedKeyHashes.size();
   }
 
   /** Reads the next records. {@code onPage} runs later, and must precede the next call. */
@@ -74,11 +77,13 @@ public final class RecordPass implements AutoCloseable {
 
   private void handleMove(Key key, long previousAddress) {
     if (previousAddress < filePosition.address()) {
-      movedKeys.add(key);
+      movedKeyHashes.add(key.getHash());
     }
   }
 
   private List<ScanPage.Entry> removeMovedKeys(List<ScanPage.Entry> entries) {
-    return entries.stream().filter(entry -> !movedKeys.contains(entry.key())).toList();
+    return entries.stream()
+        .filter(entry -> !movedKeyHashes.contains(entry.key().getHash()))
+        .toList();
   }
 }

@@ -151,9 +151,9 @@ public record NodeReplica(Admin admin, int node, int partition) implements Compa
   }
 
   /** Returns true if repeating the request cannot help. */
-  public static boolean isInvalid(Throwable failure) {
+  public static boolean isPermanent(Throwable failure) {
     return LinealException.unwrap(failure) instanceof RefusedException refusal
-        && refusal.getStatus() == Status.INVALID;
+        && (refusal.getStatus() == Status.INVALID || refusal.getStatus() == Status.FORBIDDEN);
   }
 
   /** The server limits a page's bytes. A limit on its records would only discard some of them. */
@@ -188,7 +188,7 @@ public record NodeReplica(Admin admin, int node, int partition) implements Compa
       result =
           result.exceptionallyCompose(
               failure ->
-                  isInvalid(failure)
+                  isPermanent(failure)
                       ? CompletableFuture.failedFuture(failure)
                       : repeatAfterDelay(request, failure));
     }

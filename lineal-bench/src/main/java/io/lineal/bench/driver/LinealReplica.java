@@ -37,7 +37,7 @@ record LinealReplica(NodeReplica replica) implements ReplicaScanner {
       }
       return Optional.of(digests);
     } catch (CompletionException e) {
-      if (NodeReplica.isInvalid(e)) {
+      if (NodeReplica.isPermanent(e)) {
         return Optional.empty();
       }
       throw e;

@@ -61,7 +61,9 @@ public final class Audit {
       int scannedSlotCount,
       int historyInterval,
       int historyKeyCount,
-      long historyVersionCount) {}
+      long historyVersionCount) {
+    public static final Summary NONE = new Summary(0, 0, 0, 0, 0, 0, 0);
+  }
 
   private Audit(Driver driver, ExpectedState state, FinalState finalState) {
     this.finalState = finalState;

@@ -5,6 +5,7 @@ import io.lineal.bench.driver.Driver;
 import io.lineal.client.ReadResult;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.stream.LongStream;
 
 /** The records that each slot must hold after a run. No request may be in flight. */
 public final class FinalState {
-  private static final int KEYS_PER_READ = 100;
+  private static final int BYTES_PER_READ = 2 << 20;
 
   private final Driver driver;
   private final ExpectedState state;
@@ -73,10 +74,15 @@ public final class FinalState {
             .filter(keyId -> !state.isCertain(state.findRow(keyId)))
             .mapToObj(state.getKeySpace()::createKey)
             .toList();
+    int keysPerRead =
+        Math.clamp(
+            BYTES_PER_READ / state.getWorkload().record().sizeBytes(),
+            1,
+            Limits.MAX_MULTI_READ_KEYS);
     BitSet unresolvedSlots = new BitSet();
     ReadChecker checker = new ReadChecker(state);
     try (Connection connection = driver.connect(0)) {
-      for (List<Key> batch : keys.stream().gather(Gatherers.windowFixed(KEYS_PER_READ)).toList()) {
+      for (List<Key> batch : keys.stream().gather(Gatherers.windowFixed(keysPerRead)).toList()) {
         List<ReadResult> results = connection.readRecords(batch).exceptionally(_ -> null).join();
         for (int index = 0; index < batch.size(); index++) {
           VersionedRecord record = results == null ? null : results.get(index).record();

@@ -1,7 +1,7 @@
 package io.lineal.bench.verify;
 
 /** A replica stopped serving, or moved to another node, while it was scanned. */
-final class ScanFailedException extends IllegalStateException {
+public final class ScanFailedException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
   ScanFailedException(Throwable cause) {

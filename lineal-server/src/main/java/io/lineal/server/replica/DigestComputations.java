@@ -3,7 +3,9 @@ package io.lineal.server.replica;
 import io.lineal.core.Replica;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.SlotDigests;
+import io.lineal.protocol.Status;
 import io.lineal.status.DigestProgress;
 import io.lineal.store.PartitionStore;
 import io.lineal.store.RecordPass;
@@ -21,7 +23,7 @@ import java.util.function.IntSupplier;
  */
 public final class DigestComputations {
   private static final int MAX_COUNT = 8;
-  private static final int MAX_MOVED_KEY_COUNT = 250_000;
+  private static final int MAX_MOVED_KEY_COUNT = 1_000_000;
   private static final Duration STEP_DURATION = Duration.ofMillis(500);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -103,9 +105,17 @@ public final class DigestComputations {
     }
 
     private void finishStep() {
-      if (!replica.getStatus().readable()) {
+      // A replica that refuses a scan, as during a restore, has no digests either.
+      Status status =
+          replica.handleScan(
+              ScanPosition.atSlot(slots.firstSlot()), 1, /* hidesExpired= */ false, _ -> {});
+      if (status != Status.OK) {
         close();
-        failStep(result, "the replica is not readable");
+        String cause = "the replica refuses scans with " + status;
+        result.completeExceptionally(
+            status == Status.NOT_LEADER
+                ? new IllegalStateException(cause)
+                : new IllegalArgumentException(cause));
       } else if (pass.getMovedKeyCount() > MAX_MOVED_KEY_COUNT) {
         close();
         failStep(
