@@ -15,6 +15,7 @@ import io.lineal.bench.verify.ScanFailedException;
 import io.lineal.bench.verify.StateFile;
 import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.KeyOwnership;
+import io.lineal.bench.workload.UserHomes;
 import io.lineal.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -182,13 +183,15 @@ public final class Benchmark {
   /** Returns the state of a store in which every replica has every user's complete record. */
   private ExpectedState prepareStore(double rate, TrafficListener listener)
       throws IOException, InterruptedException {
+    KeyOwnership ownership =
+        new KeyOwnership(workload, driver.getShare(), driver.getPartitionCount());
+    new ShareLoad(driver, workload, new UserHomes(workload, ownership), this::printProgress)
+        .loadIfNew(() -> listener.onPhase("load"));
     listener.onPhase("settle");
     // A write of an earlier, aborted run can still commit until its timeout expires.
     Thread.sleep(driver.getTimeout());
     requireConvergence(driver);
 
-    KeyOwnership ownership =
-        new KeyOwnership(workload, driver.getShare(), driver.getPartitionCount());
     ExpectedState state = new ExpectedState(workload, rate, ownership);
     InitialScan scan = scanStore(state, listener);
     int[] incompleteUsers = scan.getIncompleteUsers();

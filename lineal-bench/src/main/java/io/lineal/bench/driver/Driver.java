@@ -1,6 +1,7 @@
 package io.lineal.bench.driver;
 
 import io.lineal.bench.workload.Share;
+import io.lineal.client.LinealClient;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.protocol.Key;
 import java.io.IOException;
@@ -58,6 +59,11 @@ public interface Driver extends AutoCloseable {
 
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
+
+  /** Returns a client for a bulk load, which this driver closes, if the store has bulk loads. */
+  default Optional<LinealClient> findLoadClient() {
+    return Optional.empty();
+  }
 
   /** Returns the division of this machine's CPUs, if the cluster runs here too. */
   default Optional<CpuPlan> getCpuPlan() {

@@ -151,6 +151,12 @@ public final class LinealDriver implements Driver {
     return new LinealConnection(createBuilder(site).connect());
   }
 
+  /** The shares take turns among the sites, so that those share the traffic to the other sites. */
+  @Override
+  public Optional<LinealClient> findLoadClient() {
+    return Optional.of(clients.get((share.number() - 1) % clients.size()));
+  }
+
   @Override
   public Optional<CpuPlan> getCpuPlan() {
     return resources == null ? Optional.empty() : Optional.of(CpuPlan.forThisMachine(config));

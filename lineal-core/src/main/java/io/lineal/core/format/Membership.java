@@ -123,7 +123,7 @@ public record Membership(
         return false;
       }
     }
-    return clusterId != 0 && !purge.isRoundOpen();
+    return clusterId != 0 && !purge.isRoundOpen() && getRestorePhase() != RestorePhase.LOADING;
   }
 
   public boolean isRemovedSite(int site) {
