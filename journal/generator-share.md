@@ -44,4 +44,6 @@ The default stays, because the tick counts as latency. The keys of multi-reads s
 ## The run script
 
 `deploy/multihost` is Python, because a sampler on every machine should not need a second JVM, and the steps start in milliseconds. It has no agent: each host runs a step for itself,
-and the generators meet in the store, as before. In its rehearsal all hosts share one machine, so the CPU shares mean nothing there. The table of catch-ups has run only on constructed samples.
+and the generators meet in the store, as before. In its rehearsal all hosts share one machine, so the CPU shares mean nothing there.
+One rehearsal had a crash and, through a proxy, a cut from second 32 to 52. The summary showed the cut from 36 to 52, and a catch-up of 2 s. It takes the heal from the nodes, so a slow
+reconnection would count as part of the cut. The audit resolved 86 writes of unknown outcome. The script has not run on separate machines.
