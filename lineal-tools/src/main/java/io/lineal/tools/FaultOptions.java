@@ -21,7 +21,7 @@ final class FaultOptions {
   @Option(
       names = "--fault-duration",
       paramLabel = "DURATION",
-      description = "How long the node is down or the link is cut. Default: 10s.")
+      description = "How long each fault lasts. Default: 10s.")
   private Duration duration = Duration.ofSeconds(10);
 
   FaultPlan createPlan() {

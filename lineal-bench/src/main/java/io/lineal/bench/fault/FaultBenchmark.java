@@ -4,6 +4,7 @@ import io.lineal.bench.Benchmark;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
 import io.lineal.bench.fault.NodeFailure.Target;
+import io.lineal.bench.fault.NoisyNeighbour.Traffic;
 import io.lineal.bench.fault.SiteCut.Interruption;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.workload.Workload;
@@ -11,6 +12,7 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.cluster.fault.FaultLog;
+import io.lineal.cluster.fault.PauseCycle;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -100,6 +102,10 @@ public final class FaultBenchmark {
       case LOSE_SITE -> new SiteLoss(context);
       case RESIZE_STORAGE -> new MembershipChange(context, ProcessRole.STORAGE);
       case REPLACE_QUEUE -> new MembershipChange(context, ProcessRole.QUEUE);
+      case SLOW_STORAGE -> new SlowMachines(context, PauseCycle.HALF_CPU);
+      case PAUSE_STORAGE -> new SlowMachines(context, PauseCycle.LONG_PAUSES);
+      case FLOOD_WRITES -> new NoisyNeighbour(context, Traffic.WRITE_FLOOD);
+      case READ_LARGE_RECORDS -> new NoisyNeighbour(context, Traffic.LARGE_READS);
     };
   }
 }

@@ -19,7 +19,11 @@ public enum MeasuredFault {
   CUT_LINK,
   LOSE_SITE,
   RESIZE_STORAGE,
-  REPLACE_QUEUE;
+  REPLACE_QUEUE,
+  SLOW_STORAGE,
+  PAUSE_STORAGE,
+  FLOOD_WRITES,
+  READ_LARGE_RECORDS;
 
   boolean needsOtherSite() {
     return EnumSet.range(CUT_SITE, LOSE_SITE).contains(this);
