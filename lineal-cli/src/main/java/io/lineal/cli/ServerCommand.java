@@ -90,7 +90,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
 
   private void runStorageNode(ClusterConfig config, StorageNodeConfig self)
       throws IOException, InterruptedException {
-    Machine.detect().checkStorageNodeFits(config.settings(), Runtime.getRuntime().maxMemory());
+    Machine.detect().checkStorageNodeFits(config, self, Runtime.getRuntime().maxMemory());
     ThreadPinner.start(shardCpus, config.getThreadCount(self.id()));
     StorageNode node = StorageNode.start(config, self.name());
     ServerLifecycle.closeAtExit(() -> node.drainAndClose(drainDelay), drainDelay);

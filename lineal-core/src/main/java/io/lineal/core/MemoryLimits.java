@@ -13,6 +13,8 @@ public record MemoryLimits(long totalBytes, long shardBytes) {
    */
   public static final int MAX_STREAM_BYTES = 12 << 20;
 
+  public static final int MAX_PUSH_BYTES = 12 << 20;
+
   /** Creates the limits of a replica that has its thread to itself. */
   public MemoryLimits(long totalBytes) {
     this(totalBytes, totalBytes);
@@ -50,6 +52,6 @@ public record MemoryLimits(long totalBytes, long shardBytes) {
 
   /** Returns the limit on the entries that a standby has received and not applied. */
   public long getPushBytes() {
-    return Math.min(totalBytes / 2, 12 << 20);
+    return Math.min(totalBytes / 2, MAX_PUSH_BYTES);
   }
 }

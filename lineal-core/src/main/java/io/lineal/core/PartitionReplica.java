@@ -187,6 +187,10 @@ public final class PartitionReplica implements Replica {
   @Override
   public void discard() {
     runtime.ticks().stop();
+    partition.state().getHistory().release();
+    if (role instanceof Leader leader) {
+      leader.discard();
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.lineal.server;
 
+import io.lineal.server.process.Machine;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.lineal.frontend.net.ConnectionLimits;
 import java.lang.management.ManagementFactory;
@@ -10,7 +12,7 @@ import java.lang.management.ManagementFactory;
  */
 record NodeLimits(long heapBytes, long maxFileCount) {
   private static final int MAX_NATIVE_CONNECTION_COUNT = 25_000;
-  private static final long MAX_SHARD_BUFFER_BYTES = 256 << 20;
+  
 
   /** More than twice what a front end's connection can hold outside the shared budget. */
   private static final long HEAP_BYTES_PER_CONNECTION = 512 << 10;
@@ -28,7 +30,7 @@ record NodeLimits(long heapBytes, long maxFileCount) {
 
   /** The buffers are in direct memory, of which a node has twice its heap. */
   long getShardBufferBytes(int shardCount) {
-    return Math.min(MAX_SHARD_BUFFER_BYTES, heapBytes / 2 / shardCount);
+    return Machine.computeClientBufferBytes(heapBytes, shardCount) / shardCount;
   }
 
   /** Returns the heap for the requests and messages of all replicas, without their histories. */

@@ -49,6 +49,9 @@ public final class StoreEngine implements AutoCloseable {
   /** Each size class in use has a partly filled page, and there are about 25 in a typical store. */
   private static final int MIN_PAGES_PER_STORE = 512;
 
+  /** Of the records and the deltas together, with values of any size up to 16 KiB. */
+  private static final int PARTLY_FILLED_PAGE_COUNT = 100;
+
   private static final long OFFLINE_CACHE_BYTES = 8 << 20;
   private static final int READ_THREAD_COUNT = 32;
 
@@ -90,6 +93,20 @@ public final class StoreEngine implements AutoCloseable {
     this.maxSegmentAge = maxSegmentAge;
     DurableFiles.createDirectories(dataDirectory);
     RocksDbConversion.deleteLibrary(dataDirectory);
+  }
+
+  /**
+   * Returns the memory outside the heap that {@code storeCount} stores take beyond {@code
+   * cacheBytes}: their minimum caches, and partly filled pages.
+   */
+  public static long computeOverheadBytes(long cacheBytes, int storeCount) {
+    long pageBytes =
+        Math.clamp(
+            cacheBytes / storeCount / MIN_PAGES_PER_STORE,
+            PagePool.MIN_PAGE_BYTES,
+            PagePool.MAX_PAGE_BYTES);
+    return Math.max(storeCount * MIN_CACHE_BYTES - cacheBytes, 0)
+        + storeCount * PARTLY_FILLED_PAGE_COUNT * pageBytes;
   }
 
   /** Returns a reader for one of {@code loopCount} event loops. It is closed with this engine. */

@@ -1,5 +1,7 @@
 package io.lineal.core.log;
 
+import io.lineal.core.MemoryLimits;
+
 import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.Commit;
 import io.lineal.core.message.Message.Heartbeat;
@@ -71,8 +73,9 @@ public final class StandbyFeed {
     this.appender = appender;
     this.epoch = log.getEpoch();
     this.node = node;
-    this.window = new SendWindow(runtime.settings().memoryLimits().getPushBytes());
-    this.throttle = new StandbyThrottle(runtime);
+    this.window = SendWindow.createPooled(
+            runtime, node, runtime.settings().memoryLimits().getPushBytes(), MemoryLimits.MAX_PUSH_BYTES);
+    this.throttle = new StandbyThrottle(runtime, window, state.getHistory());
     this.pacer = new SendPacer(runtime.scheduler(), this::resumePushing);
     this.backlog = new BacklogReader(replica, log, this::resumePushing);
     this.statusNanos = runtime.getNanos();
@@ -169,7 +172,7 @@ public final class StandbyFeed {
    * The limit is well within the history, beyond which the standby would need a copy.
    */
   boolean isBacklogged() {
-    long maxBytes = Math.min(MAX_BACKLOG_BYTES, runtime.settings().historyBytes() / 2);
+    long maxBytes = Math.min(MAX_BACKLOG_BYTES, state.getHistory().getCapacityBytes() / 2);
     return status != null
         && !isStalled()
         && window.getUnacknowledgedBytes() > maxBytes
@@ -326,6 +329,10 @@ public final class StandbyFeed {
     if (!appender.isClosed()) {
       pushEntries();
     }
+  }
+
+  void close() {
+    window.close();
   }
 
   void sendHeartbeat() {

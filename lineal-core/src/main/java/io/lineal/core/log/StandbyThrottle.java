@@ -1,5 +1,7 @@
 package io.lineal.core.log;
 
+import io.lineal.core.partition.History;
+
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
@@ -21,10 +23,8 @@ final class StandbyThrottle {
   private static final long MIN_LATE_BACKLOG_BYTES = 256 << 10;
 
   private final ReplicaRuntime runtime;
-  private final long maxBacklogBytes;
-
-  /** A standby that has just started is slow at first, which alone must not refuse a write. */
-  private final long initialAllowanceBytes;
+  private final SendWindow window;
+  private final History history;
 
   private long allowedBytes;
   private long markedPosition;
@@ -32,11 +32,10 @@ final class StandbyThrottle {
   private boolean late;
   private boolean active;
 
-  StandbyThrottle(ReplicaRuntime runtime) {
+  StandbyThrottle(ReplicaRuntime runtime, SendWindow window, History history) {
     this.runtime = runtime;
-    this.maxBacklogBytes =
-        Math.min(MAX_BACKLOG_BYTES, runtime.settings().memoryLimits().getPushBytes() / 3);
-    this.initialAllowanceBytes = maxBacklogBytes / 4;
+    this.window = window;
+    this.history = history;
     this.markedNanos = runtime.getNanos();
   }
 
@@ -64,8 +63,10 @@ final class StandbyThrottle {
    * @param addedBytes the current {@link AppendBudget#getAddedBytes}
    */
   void update(long backlogBytes, boolean isCopying, long appliedBytes, long addedBytes) {
-    long unusedBytes = active ? allowedBytes - addedBytes : initialAllowanceBytes;
-    if (isExcessive(backlogBytes, isCopying)) {
+    long maxBacklogBytes = Math.min(MAX_BACKLOG_BYTES, window.getLimitBytes() / 3);
+    // A standby that has just started is slow at first, which alone must not refuse a write.
+    long unusedBytes = active ? allowedBytes - addedBytes : maxBacklogBytes / 4;
+    if (isExcessive(backlogBytes, maxBacklogBytes, isCopying)) {
       unusedBytes += (long) (appliedBytes * BACKLOGGED_FACTOR);
       active |= appliedBytes > 0;
     } else {
@@ -81,9 +82,9 @@ final class StandbyThrottle {
    * Returns true if the backlog calls for throttling. A standby that takes a copy cannot lead
    * anyway, so its backlog only has to stay within the leader's history.
    */
-  private boolean isExcessive(long backlogBytes, boolean isCopying) {
+  private boolean isExcessive(long backlogBytes, long maxBacklogBytes, boolean isCopying) {
     return isCopying
-        ? backlogBytes > Math.max(maxBacklogBytes, runtime.settings().historyBytes() / 2)
+        ? backlogBytes > Math.max(maxBacklogBytes, history.getCapacityBytes() / 2)
         : backlogBytes > maxBacklogBytes || (late && backlogBytes > MIN_LATE_BACKLOG_BYTES);
   }
 

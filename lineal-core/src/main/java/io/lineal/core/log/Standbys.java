@@ -1,5 +1,7 @@
 package io.lineal.core.log;
 
+import java.util.Iterator;
+
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -49,7 +51,13 @@ public final class Standbys {
         getFeed(node);
       }
     }
-    feeds.values().removeIf(feed -> !feed.isLive() && !nodes.contains(feed.getNode()));
+    for (Iterator<StandbyFeed> iterator = feeds.values().iterator(); iterator.hasNext(); ) {
+      StandbyFeed feed = iterator.next();
+      if (!feed.isLive() && !nodes.contains(feed.getNode())) {
+        feed.close();
+        iterator.remove();
+      }
+    }
     if (leadership.isActive()) {
       feeds.values().forEach(StandbyFeed::confirmReadyPosition);
     }
@@ -79,6 +87,10 @@ public final class Standbys {
 
   public void sendCommits() {
     feeds.values().forEach(StandbyFeed::sendCommit);
+  }
+
+  public void close() {
+    feeds.values().forEach(StandbyFeed::close);
   }
 
   public void pushEntries() {

@@ -18,9 +18,11 @@ public final class History {
   private final SpanIndex entries = new SpanIndex();
   private final List<SpanIndex> runsByOrigin;
   private ChangeRun latestOwnRun = ChangeRun.EMPTY;
+  private long removedOffset;
 
-  History(long maxBytes) {
-    this.bytes = new ByteRing(maxBytes);
+  /** Adds {@code shareBytes} to {@code pool}, all of which this history may then use. */
+  History(ChunkPool pool, long shareBytes) {
+    this.bytes = new ByteRing(pool, shareBytes, this::removeOverwritten);
     this.runsByOrigin = Stream.generate(SpanIndex::new).limit(Limits.MAX_SITE_COUNT).toList();
   }
 
@@ -38,7 +40,25 @@ public final class History {
   void addEntry(long position, byte[] entry) {
     entries.add(position, bytes.getEndOffset(), bytes.getEndOffset() + entry.length);
     bytes.append(entry);
-    removeBefore(bytes.getStartOffset());
+    
+    if (bytes.getStartOffset() > removedOffset) {
+      removeOverwritten();
+    }
+  }
+
+  private void removeOverwritten() {
+    removedOffset = bytes.getStartOffset();
+    removeBefore(removedOffset);
+  }
+
+  /** Returns how many bytes of further entries the history can be expected to retain. */
+  public long getCapacityBytes() {
+    return Math.max(bytes.getShareBytes(), bytes.getEndOffset() - bytes.getStartOffset());
+  }
+
+  /** Returns the memory to the shard's other histories. This one must not be used afterwards. */
+  public void release() {
+    bytes.release();
   }
 
   /** Offers this site's mutations of the last entry to the streams, which then need no copy. */

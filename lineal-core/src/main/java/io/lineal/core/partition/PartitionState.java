@@ -65,7 +65,7 @@ public final class PartitionState {
     this.fenceTimer = new FenceTimer(runtime);
     this.cursorHistory = new CursorHistory(runtime);
     this.hotKeyLimiter = new HotKeyLimiter(runtime::getNanos);
-    this.history = new History(runtime.settings().historyBytes());
+    this.history = new History(runtime.scheduler().getShared(ChunkPool.class, ChunkPool::new), runtime.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.versionRules = new VersionRules(runtime, records, this, cursor);
     this.predecessors = checkpoint.predecessors();

@@ -15,6 +15,9 @@ final class SpanIndex {
   private static final int END_OFFSET = 3;
   private static final int SPAN_LENGTH = 4;
 
+  /** A longer table shrinks once a partition that was busy has given its history up. */
+  private static final int MAX_SPARSE_LENGTH = 256 * SPAN_LENGTH;
+
   private long[] spans = new long[16 * SPAN_LENGTH];
   private long oldest;
   private long next;
@@ -44,6 +47,9 @@ final class SpanIndex {
   void removeBefore(long offset) {
     while (oldest < next && getStartOffset(oldest) < offset) {
       oldest++;
+    }
+    if (spans.length > MAX_SPARSE_LENGTH && size() * SPAN_LENGTH < spans.length / 4) {
+      shrinkTable();
     }
   }
 
@@ -101,6 +107,15 @@ final class SpanIndex {
     long[] doubled = Arrays.copyOf(spans, 2 * spans.length);
     System.arraycopy(spans, 0, doubled, spans.length, spans.length);
     spans = doubled;
+  }
+
+  private void shrinkTable() {
+    long[] halved = new long[spans.length / 2];
+    for (long span = oldest; span < next; span++) {
+      System.arraycopy(
+          spans, getIndex(span), halved, getIndex(span) & (halved.length - 1), SPAN_LENGTH);
+    }
+    spans = halved;
   }
 
   private int getIndex(long span) {

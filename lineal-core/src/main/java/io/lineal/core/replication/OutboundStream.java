@@ -1,5 +1,7 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.MemoryLimits;
+
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
@@ -59,7 +61,7 @@ final class OutboundStream {
     this.subscriber = subscriber;
     this.origin = origin;
     long creditBytes = getCreditBytes(replica);
-    this.window = new SendWindow(creditBytes);
+    this.window = SendWindow.createPooled(runtime, subscriber.getLeaderNode(), creditBytes, MemoryLimits.MAX_STREAM_BYTES);
     this.pacer = new SendPacer(runtime.scheduler(), this::sendMutations);
     this.replayPacer = SendPacer.forCatchUp(runtime.scheduler(), this::sendMutations);
     this.liveQuota = new LiveTrafficQuota(runtime);
@@ -97,6 +99,7 @@ final class OutboundStream {
 
   void close() {
     closed = true;
+    window.close();
   }
 
   void acknowledge(long receivedSequence, long sequence) {

@@ -349,10 +349,17 @@ public final class Leader implements Role, Appender.Listener {
     partition.applier().setChangeListener(_ -> {});
     appender.close();
     fenceChecker.close();
+    standbys.close();
     replication.close();
     router.close();
     feedSource.close();
     loadRelay.close();
+  }
+
+  /** Returns what this leader has taken from the pools of its shard, without ending its calls. */
+  public void discard() {
+    standbys.close();
+    replication.close();
   }
 
   private void updateReadability() {

@@ -1,5 +1,7 @@
 package io.lineal.core.partition;
 
+import java.util.Random;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.ByteSink;
@@ -16,7 +18,8 @@ class HistoryTest {
   private static final int CAPACITY_BYTES = 1 << 20;
   private static final int ENTRY_COUNT = 10_000;
 
-  private final History history = new History(CAPACITY_BYTES);
+  private final ChunkPool pool = new ChunkPool();
+  private final History history = new History(pool, CAPACITY_BYTES);
   private final List<byte[]> entries = new ArrayList<>();
 
   @Test
@@ -54,6 +57,56 @@ class HistoryTest {
 
     assertThat(history.writeMutations(1, 1, Integer.MAX_VALUE, output)).isEqualTo(1);
     assertThat(output.size()).isZero();
+  }
+
+  @Test
+  void busyHistoryUsesTheSharesOfIdleOnesButNotTheirReserves() {
+    History idle = new History(pool, CAPACITY_BYTES);
+    for (int position = 1; position <= 1024; position++) {
+      idle.addEntry(position, createFilledEntry(position));
+    }
+    for (int position = 1; position <= 10_000; position++) {
+      history.addEntry(position, createFilledEntry(position));
+    }
+
+    assertThat(idle.getEntryCount()).isEqualTo(256);
+    assertThat(history.getEntryCount()).isGreaterThan(1792);
+    assertRetainsLastEntries(idle, 1024);
+    assertRetainsLastEntries(history, 10_000);
+
+    idle.release();
+    assertThat(history.getEntryCount()).isLessThanOrEqualTo(1024);
+    assertRetainsLastEntries(history, 10_000);
+  }
+
+  @Test
+  void historiesOfOnePoolNeverReturnEachOthersBytes() {
+    Random random = new Random(1);
+    List<History> histories = List.of(history, new History(pool, 1), new History(pool, 100_000));
+    int[] positions = new int[histories.size()];
+    for (int step = 0; step < 20_000; step++) {
+      int index = random.nextInt(10) == 0 ? random.nextInt(3) : step / 3000 % 3;
+      histories.get(index).addEntry(++positions[index], createFilledEntry(positions[index]));
+      if (step % 500 == 0) {
+        for (int other = 0; other < positions.length; other++) {
+          assertRetainsLastEntries(histories.get(other), positions[other]);
+        }
+      }
+    }
+  }
+
+  private static void assertRetainsLastEntries(History history, int lastPosition) {
+    int firstPosition = lastPosition - history.getEntryCount() + 1;
+    assertThat(history.findEntry(firstPosition - 1)).isNull();
+    for (int position = firstPosition; position <= lastPosition; position++) {
+      assertThat(history.findEntry(position)).isEqualTo(createFilledEntry(position));
+    }
+  }
+
+  private static byte[] createFilledEntry(int position) {
+    byte[] entry = new byte[1024];
+    new Random(position).nextBytes(entry);
+    return entry;
   }
 
   /** Each entry has one mutation of origin 0, then two of origin 1. */

@@ -1,5 +1,7 @@
 package io.lineal.store.disk;
 
+import java.util.function.Supplier;
+
 import io.lineal.core.spi.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +38,11 @@ public final class StoreTasks {
 
   public long getNanos() {
     return owner.getNanos();
+  }
+
+  /** See {@link Scheduler#getShared}. */
+  public <T> T getShared(Class<T> type, Supplier<T> factory) {
+    return owner.getShared(type, factory);
   }
 
   public long getWallMillis() {

@@ -139,6 +139,7 @@ public final class RecordLog {
 
   /** Starts the writes. The owner thread calls it once. */
   public void start() {
+    writer.shareBuffers(tasks.getShared(WriteBuffers.class, WriteBuffers::new));
     writes.start();
     new DeltaRetries(contents, tasks, damagedDeltaKeys).scheduleRound();
   }
@@ -179,7 +180,7 @@ public final class RecordLog {
 
   /** Returns false while appends should wait for the disk. */
   public boolean hasRoom() {
-    return writer.getSubmittedBytes() < MAX_SUBMITTED_BYTES;
+    return writer.getSubmittedBytes() < MAX_SUBMITTED_BYTES && !writer.isAboveSharedLimit();
   }
 
   /** Returns true if appends that could not wait have outrun the disk. */
@@ -424,6 +425,7 @@ public final class RecordLog {
 
   /** Frees the index, and closes the files in the background. The tasks must have stopped. */
   public CompletableFuture<?> close() {
+    writer.shareBuffers(new WriteBuffers());
     contents.release();
     return writes.close(this::closeFiles);
   }

@@ -16,13 +16,12 @@ import org.jspecify.annotations.Nullable;
  * block of the previous one, and writes that block again.
  */
 final class SegmentWriter {
-  /** Arrays from 256 KiB up get pages of their own from ZGC, which can pause the process. */
-  private static final int BUFFER_BYTES = 252 << 10;
+  private static final int BUFFER_BYTES = WriteBuffers.BUFFER_BYTES;
 
   /** Buffers grow with their segment, so that a store with few writes takes little memory. */
   private static final int MIN_BUFFER_BYTES = 32 << 10;
 
-  private static final int MAX_SPARE_BUFFER_COUNT = 2;
+  
 
   /** Bounds the summary of tiny records, which is read and held in one piece. */
   private static final int SEGMENT_BYTES_PER_SUMMARY_BYTE = 8;
@@ -32,7 +31,7 @@ final class SegmentWriter {
   private final int segmentBytes;
   private final Summary summary = new Summary();
   private final Deque<Buffer> unwrittenBuffers = new ArrayDeque<>();
-  private final Deque<byte[]> spareArrays = new ArrayDeque<>();
+  private WriteBuffers buffers = new WriteBuffers();
   private @Nullable Buffer buffer;
   private long submittedBytes;
 
@@ -48,6 +47,18 @@ final class SegmentWriter {
     this.writes = writes;
     this.codec = codec;
     this.segmentBytes = segmentBytes;
+  }
+
+  /** Uses the buffers of the owner thread from now on. */
+  void shareBuffers(WriteBuffers shared) {
+    buffers.addSubmittedBytes(-submittedBytes);
+    buffers = shared;
+    buffers.addSubmittedBytes(submittedBytes);
+  }
+
+  /** Returns true if this writer should await its writes, because its thread has too many. */
+  boolean isAboveSharedLimit() {
+    return submittedBytes > 0 && buffers.isFull();
   }
 
   /** Returns the segment that is being filled, if any. */
@@ -72,8 +83,7 @@ final class SegmentWriter {
     Buffer next =
         new Buffer(
             segment,
-            segment.dataLength - carriedLength,
-            acquireArray(
+            segment.dataLength - carriedLength, buffers.acquireArray(
                 alignToBlock(
                     Math.max(
                         carriedLength + maxLength,
@@ -116,7 +126,7 @@ final class SegmentWriter {
             ? Math.max(segmentBytes, segment.getLength())
             : segment.getLength();
     submitSummary(segment, fileLength);
-    writes.submit(() -> segment.getFile().truncate(fileLength), spareArrays::clear);
+    writes.submit(() -> segment.getFile().truncate(fileLength), () -> {});
     writes.submitSync(() -> segment.getFile().sync());
     summary.clear();
   }
@@ -154,7 +164,7 @@ final class SegmentWriter {
       int start = Math.min(offset - segment.getSummaryOffset(), summary.getLength());
       int count = Math.min(summary.getLength() - start, BUFFER_BYTES);
       int length = Math.min(fileLength - offset, BUFFER_BYTES);
-      byte[] bytes = acquireArray(length);
+      byte[] bytes = buffers.acquireArray(length);
       System.arraycopy(summary.getBytes(), start, bytes, 0, count);
       Arrays.fill(bytes, count, length, (byte) 0);
       submitWrite(new Buffer(segment, offset, bytes), length, () -> {});
@@ -164,18 +174,16 @@ final class SegmentWriter {
   private void submitWrite(Buffer source, int length, Runnable onWritten) {
     byte[] bytes = source.bytes();
     submittedBytes += bytes.length;
+    buffers.addSubmittedBytes(bytes.length);
     writes.submitWrite(
         () -> source.segment().getFile().write(source.fileOffset(), bytes, length),
         () -> {
           onWritten.run();
           submittedBytes -= bytes.length;
-          if (bytes.length == BUFFER_BYTES && spareArrays.size() < MAX_SPARE_BUFFER_COUNT) {
-            spareArrays.push(bytes);
-          }
+          buffers.addSubmittedBytes(-bytes.length);
+          buffers.releaseArray(bytes);
         });
   }
 
-  private byte[] acquireArray(int length) {
-    return length == BUFFER_BYTES && !spareArrays.isEmpty() ? spareArrays.pop() : new byte[length];
-  }
+  
 }
