@@ -418,7 +418,10 @@ public final class PartitionReplica implements Replica {
   private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.SiteStatus status) {
       incarnationGuard.handleStatus(status);
-      partition.state().boundUnknownCopies(status.site(), status.membership(), status.appended());
+      partition
+          .state()
+          .getCopies()
+          .boundUnknownCopies(status.site(), status.membership(), status.appended());
     } else if (message instanceof Message.MembershipReply reply) {
       incarnationGuard.handleReply(reply);
     } else if (message instanceof Message.MembershipRequest request && hasCurrentMembership()) {

@@ -42,7 +42,9 @@ public interface Replica {
   /** Like {@link #handleRequest}, but allocates nothing if the cache can answer. */
   void handleRead(MutableRead read, Responder responder);
 
-  /** Ends the replica's part in its shard's timer, heartbeats and memory. Also after an exception. */
+  /**
+   * Ends the replica's part in its shard's timer, heartbeats and memory. Also after an exception.
+   */
   void discard();
 
   /** Refuses all unanswered reads of clients, because the caller is discarding this replica. */

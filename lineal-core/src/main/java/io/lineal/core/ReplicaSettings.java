@@ -12,7 +12,8 @@ import java.time.Duration;
  * @param startId a random number, drawn anew each time the replica starts
  * @param suspicionTimeout the silence after which a standby fences its leader
  * @param appendInterval the longest time that a busy leader spends filling one log entry
- * @param historyBytes its share of the shard's memory for recent entries, which feed standbys, streams and relays
+ * @param historyBytes its share of the shard's memory for recent entries, which feed standbys,
+ *     streams and relays
  * @param memoryLimits the memory for requests and for messages in flight
  * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites
  * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it

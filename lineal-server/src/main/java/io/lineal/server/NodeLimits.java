@@ -1,9 +1,8 @@
 package io.lineal.server;
 
-import io.lineal.server.process.Machine;
-
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.lineal.frontend.net.ConnectionLimits;
+import io.lineal.server.process.Machine;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -12,7 +11,6 @@ import java.lang.management.ManagementFactory;
  */
 record NodeLimits(long heapBytes, long maxFileCount) {
   private static final int MAX_NATIVE_CONNECTION_COUNT = 25_000;
-  
 
   /** More than twice what a front end's connection can hold outside the shared budget. */
   private static final long HEAP_BYTES_PER_CONNECTION = 512 << 10;

@@ -43,7 +43,7 @@ public final class CopyAuditor {
 
   /** Must run only while the replica is readable, like {@link #handleMessage}. */
   public void tick() {
-    UnauditedCopy finished = replica.state().pollUnauditedCopy();
+    UnauditedCopy finished = replica.state().getCopies().pollUnauditedCopy();
     if (finished != null) {
       copy = finished;
       pass = createPass(copy, /* excludedWitnesses= */ Set.of());
@@ -55,7 +55,7 @@ public final class CopyAuditor {
     }
     if (pass.isFinished()) {
       if (isSecondPass || !copy.isFromOtherSite()) {
-        replica.state().finishAudit();
+        replica.state().getCopies().finishAudit();
         copy = null;
         pass = null;
         return;

@@ -19,6 +19,12 @@ final class AppendPause {
   /** Adds at most this to the replication lag, whose limit is 100 ms. */
   private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
+  /**
+   * H6: how long a steady leader's first import waits for an entry that is needed anyway. Its shard
+   * has many logs, which each get few changes, so its cost follows the number of entries.
+   */
+  private static final long SPARSE_IMPORT_DELAY_NANOS = Duration.ofMillis(40).toNanos();
+
   private final ShardPacer pacer;
   private final long intervalNanos;
   private long lastSealNanos;
@@ -70,11 +76,7 @@ final class AppendPause {
    * the usual one has passed, so that a busy leader sets one timer per entry.
    */
   long computeDueNanos(long nowNanos, boolean hasUncommittedEntry, boolean isAwaited) {
-    if (!isOpen || isAwaited != wasAwaited) {
-      isOpen = true;
-      wasAwaited = isAwaited;
-      openNanos = nowNanos;
-    }
+    markOpen(nowNanos, isAwaited);
     long dueNanos = computeUsualDueNanos(nowNanos, hasUncommittedEntry);
     if (!isAwaited && nowNanos - dueNanos >= 0) {
       dueNanos = lastSealNanos + IMPORT_INTERVAL_NANOS;
@@ -84,6 +86,21 @@ final class AppendPause {
     }
     long earliestNanos = openNanos + intervalNanos - 1;
     return pacer.roundDown(dueNanos - earliestNanos > 0 ? dueNanos : earliestNanos);
+  }
+
+  /** Like {@link #computeDueNanos}, for a steady leader's entry that nothing awaits. */
+  long computeSparseImportDueNanos(long nowNanos) {
+    markOpen(nowNanos, /* isAwaited= */ false);
+    long dueNanos = openNanos + SPARSE_IMPORT_DELAY_NANOS;
+    return intervalNanos == 0 ? dueNanos : pacer.roundDown(dueNanos);
+  }
+
+  private void markOpen(long nowNanos, boolean isAwaited) {
+    if (!isOpen || isAwaited != wasAwaited) {
+      isOpen = true;
+      wasAwaited = isAwaited;
+      openNanos = nowNanos;
+    }
   }
 
   private long computeUsualDueNanos(long nowNanos, boolean hasUncommittedEntry) {

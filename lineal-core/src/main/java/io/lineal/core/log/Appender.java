@@ -3,7 +3,6 @@ package io.lineal.core.log;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.ChangeRun;
-import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.partition.Partition;
@@ -11,45 +10,35 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.core.spi.Transport;
-import io.lineal.protocol.FormatLevel;
-import java.util.ArrayDeque;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** C1: gathers changes into entries, appends them, and applies each one once it is committed. */
+/**
+ * C1: gathers changes into entries, and passes each to the {@link EntryPipeline} when it is due.
+ */
 public final class Appender implements CommitLog, PartitionLog.Listener {
-  /** About what a queue node adds to an entry: its address, checksums and padding. */
-  private static final int QUEUE_HEADER_BYTES = 64;
-
   private final Partition partition;
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
-  private final Leadership leadership;
+
   private final Listener listener;
   private final BatchPolicy policy;
   private final EpochConfirmer confirmer;
   private final AppendBudget budget;
   private final SequenceVector appended;
   private final OpenEntry changes = new OpenEntry();
-  private final ArrayDeque<PendingEntry> sealed = new ArrayDeque<>();
-  private final ArrayDeque<PendingEntry> uncommitted = new ArrayDeque<>();
-  private final ArrayDeque<PendingEntry> unapplied = new ArrayDeque<>();
+  private final EntryEncoder encoder;
+  private final EntryPipeline pipeline;
   private final Runnable flushTask = this::flushEntry;
-  private final Runnable appliedTask = this::handleApplied;
+
   private PendingEntry.Waiters waiters = new PendingEntry.Waiters();
   private Membership membership;
   private int itemCount;
-  private int entryOverheadBytes = QUEUE_HEADER_BYTES;
-  private long nextPosition;
+
   private long lastChangePosition;
-  private long loggedBytes;
-  private long exportedSequence;
-  private long uncommittedBytes;
+
   private long timerNanos;
   private boolean timerSet;
   private boolean awaited;
   private boolean logFull;
-  private boolean closed;
 
   /** The events of an appender. */
   public interface Listener {
@@ -70,7 +59,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     this.partition = partition;
     this.runtime = partition.runtime();
     this.writer = writer;
-    this.leadership = leadership;
+
     this.listener = listener;
     this.policy = new BatchPolicy(runtime);
     this.budget = new AppendBudget(runtime);
@@ -78,9 +67,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     this.membership = partition.state().getMembership();
     this.confirmer = new EpochConfirmer(runtime, writer, leadership, () -> listener.onApplied(0));
     this.lastChangePosition = writer.getRecoveredPosition();
-    this.nextPosition = writer.getRecoveredPosition() + 1;
-    this.loggedBytes = partition.state().getProgress().loggedBytes();
-    this.exportedSequence = partition.state().getExportedSequence();
+    this.encoder = new EntryEncoder(partition, writer);
+    this.pipeline = new EntryPipeline(partition, writer, leadership, budget, policy, listener);
   }
 
   @Override
@@ -97,7 +85,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public void setMembership(Membership changed) {
     membership = changed;
     runtime.ticks().wake();
-    lastChangePosition = nextPosition;
+    lastChangePosition = encoder.getNextPosition();
     countItems(1, /* isAwaited= */ true);
   }
 
@@ -129,40 +117,21 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     return budget;
   }
 
-  /** Returns the size of the appended entries up to {@code position} that are not applied yet. */
-  long countUnappliedBytes(long position) {
-    long byteCount = 0;
-    for (PendingEntry pending : unapplied) {
-      byteCount += pending.position <= position ? pending.getLength() : 0;
-    }
-    return byteCount;
+  EntryPipeline getPipeline() {
+    return pipeline;
   }
 
   @Override
   public void appendCatchUpEntryIfFull() {
-    if (!closed && changes.getByteCount() >= Transport.CATCH_UP_MESSAGE_BYTES) {
+    if (!pipeline.isClosed() && changes.getByteCount() >= Transport.CATCH_UP_MESSAGE_BYTES) {
       sealEntry();
-      appendSealedEntries();
+      pipeline.appendSealedEntries();
     }
   }
 
   @Override
   public boolean isIdle() {
-    return itemCount == 0 && sealed.isEmpty() && unapplied.isEmpty();
-  }
-
-  boolean isClosed() {
-    return closed;
-  }
-
-  /** Returns the entry at {@code position} if it has been appended and not applied yet. */
-  @Nullable PendingEntry findUnappliedEntry(long position) {
-    for (PendingEntry pending : unapplied) {
-      if (pending.position == position) {
-        return pending;
-      }
-    }
-    return null;
+    return itemCount == 0 && pipeline.isEmpty();
   }
 
   @Override
@@ -267,12 +236,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void setExportedSequence(long sequence) {
-    exportedSequence = sequence;
+    encoder.setExportedSequence(sequence);
   }
 
   @Override
   public int getEntryOverheadBytes() {
-    return entryOverheadBytes;
+    return encoder.getOverheadBytes();
   }
 
   @Override
@@ -285,7 +254,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   /** Stops appending. Entries known to be committed are still applied, with no callbacks. */
   public void close() {
-    closed = true;
+    pipeline.close();
     confirmer.close();
     writer.close();
   }
@@ -300,7 +269,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     if (BatchPolicy.isEntryFull(changes.getByteCount())) {
       sealEntry();
     }
-    lastChangePosition = nextPosition;
+    lastChangePosition = encoder.getNextPosition();
   }
 
   private void countRequest() {
@@ -325,22 +294,21 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   private void flushEntry() {
-    if (closed) {
+    if (pipeline.isClosed()) {
       return;
     }
-    appendSealedEntries();
-    if (itemCount == 0 || !hasAppendCapacity()) {
+    pipeline.appendSealedEntries();
+    if (itemCount == 0 || !pipeline.hasAppendCapacity()) {
       return; // The next commit flushes.
     }
-    long dueNanos = policy.computeDueNanos(!uncommitted.isEmpty(), awaited);
-    long delayNanos = dueNanos - runtime.getNanos();
-    if (delayNanos <= 0) {
+    long dueNanos = policy.computeDueNanos(pipeline.hasUncommittedEntry(), awaited);
+    if (runtime.hasReached(dueNanos)) {
       sealEntry();
-      appendSealedEntries();
+      pipeline.appendSealedEntries();
     } else if (!timerSet || dueNanos - timerNanos < 0) {
       timerSet = true;
       timerNanos = dueNanos;
-      runtime.scheduler().scheduleExactly(delayNanos, () -> handleTimer(dueNanos));
+      runtime.ticks().scheduleTogether(dueNanos, () -> handleTimer(dueNanos));
     }
   }
 
@@ -352,80 +320,20 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   private void sealEntry() {
-    loggedBytes += changes.getByteCount();
-    boolean isPacked =
-        changes.getByteCount() > 0 && partition.state().getFormatLevel() == FormatLevel.CURRENT;
-    List<ChangeRun> runs = changes.takeRuns(isPacked);
-    SequenceVector required = appended.copy();
-    required.raiseTo(partition.state().getProgress().required());
-    LogEntry entry =
-        LogEntry.create(
-            writer.getEpoch(),
-            loggedBytes,
-            runtime.expiryClock().getEntryMillis(),
-            runtime.expiryClock().getStoredLimitMillis(),
-            exportedSequence,
-            required,
-            membership,
-            runs);
-    sealed.add(new PendingEntry(nextPosition++, entry, runs, isPacked, waiters));
-    entryOverheadBytes = QUEUE_HEADER_BYTES + entry.changesOffset();
+    pipeline.addSealedEntry(encoder.encodeEntry(changes, appended, membership, waiters));
     policy.recordSeal(itemCount);
     waiters = new PendingEntry.Waiters();
     itemCount = 0;
   }
 
-  private boolean hasAppendCapacity() {
-    return BatchPolicy.hasAppendCapacity(uncommitted.size(), uncommittedBytes);
-  }
-
-  private void appendSealedEntries() {
-    while (!sealed.isEmpty() && hasAppendCapacity()) {
-      PendingEntry pending = sealed.removeFirst();
-      pending.sentNanos = runtime.getDeadlineClockNanos();
-      uncommitted.add(pending);
-      unapplied.add(pending);
-      uncommittedBytes += pending.getLength();
-      runtime.metrics().appends++;
-      runtime.metrics().appendedBytes += pending.getLength();
-      if (pending.packedEntry.length > 0) {
-        writer.appendPacked(pending.entry.bytes(), pending.packedEntry);
-      } else {
-        writer.append(pending.entry.bytes());
-      }
-      listener.onAppended();
-    }
-  }
-
   @Override
   public void onCommitted(long position) {
-    while (!closed && !uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
-      PendingEntry pending = uncommitted.removeFirst();
-      uncommittedBytes -= pending.getLength();
-      leadership.recordCommit(pending.sentNanos);
-      pending.committedNanos = runtime.getNanos();
-      pending.waiters.commitCallbacks.forEach(Runnable::run);
-      partition.applier().submitEntry(pending.entry, appliedTask);
-    }
+    pipeline.commitEntries(position);
     flushEntry();
   }
 
   @Override
   public void onFailed(Exception cause) {
     listener.onFailed(cause);
-  }
-
-  private void handleApplied() {
-    if (closed) {
-      return;
-    }
-    PendingEntry pending = unapplied.removeFirst();
-    long waitNanos = runtime.getNanos() - pending.committedNanos;
-    budget.releaseEntry(pending.waiters.writeBytes, pending.waiters.importBytes, waitNanos);
-    partition.state().getHistory().setLatestOwnRun(pending.ownMutations);
-    policy.recordAnswers();
-    pending.waiters.applyCallbacks.forEach(Runnable::run);
-    listener.onApplied(waitNanos);
-    partition.state().getHistory().setLatestOwnRun(ChangeRun.EMPTY);
   }
 }

@@ -62,7 +62,9 @@ final class BatchPolicy {
 
   /** Returns when the open entry should be sealed. */
   long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
-    return pause.computeDueNanos(runtime.getNanos(), hasUncommittedEntry, isAwaited);
+    return !isAwaited && runtime.ticks().isSteady()
+        ? pause.computeSparseImportDueNanos(runtime.getNanos())
+        : pause.computeDueNanos(runtime.getNanos(), hasUncommittedEntry, isAwaited);
   }
 
   /** Sites that share a machine take turns within the interval. */

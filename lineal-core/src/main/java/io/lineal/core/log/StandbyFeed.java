@@ -1,7 +1,6 @@
 package io.lineal.core.log;
 
 import io.lineal.core.MemoryLimits;
-
 import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.Commit;
 import io.lineal.core.message.Message.Heartbeat;
@@ -73,8 +72,12 @@ public final class StandbyFeed {
     this.appender = appender;
     this.epoch = log.getEpoch();
     this.node = node;
-    this.window = SendWindow.createPooled(
-            runtime, node, runtime.settings().memoryLimits().getPushBytes(), MemoryLimits.MAX_PUSH_BYTES);
+    this.window =
+        SendWindow.createPooled(
+            runtime,
+            node,
+            runtime.settings().memoryLimits().getPushBytes(),
+            MemoryLimits.MAX_PUSH_BYTES);
     this.throttle = new StandbyThrottle(runtime, window, state.getHistory());
     this.pacer = new SendPacer(runtime.scheduler(), this::resumePushing);
     this.backlog = new BacklogReader(replica, log, this::resumePushing);
@@ -203,7 +206,7 @@ public final class StandbyFeed {
     // Entries that the leader has not applied are no backlog: the standby may not apply them yet.
     long backlogBytes =
         window.getUnacknowledgedBytes()
-            - appender.countUnappliedBytes(pushedPosition)
+            - appender.getPipeline().countUnappliedBytes(pushedPosition)
             + state.getHistory().countBytesFrom(pushedPosition + 1);
     throttle.update(
         backlogBytes, latest.copying(), appliedBytes, appender.getBudget().getAddedBytes());
@@ -310,7 +313,7 @@ public final class StandbyFeed {
   private @Nullable Push createPush(long position) {
     long appliedPosition = state.getPosition();
     if (position > appliedPosition) {
-      PendingEntry pending = appender.findUnappliedEntry(position);
+      PendingEntry pending = appender.getPipeline().findUnappliedEntry(position);
       return pending == null
           ? null
           : new Push(epoch, position, appliedPosition, pending.entry.bytes(), pending.packedEntry);
@@ -326,7 +329,7 @@ public final class StandbyFeed {
    * Pushes nothing after the end of the epoch, when {@code state} may hold entries of a later one.
    */
   private void resumePushing() {
-    if (!appender.isClosed()) {
+    if (!appender.getPipeline().isClosed()) {
       pushEntries();
     }
   }

@@ -1,7 +1,6 @@
 package io.lineal.core.log;
 
 import io.lineal.core.partition.History;
-
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 

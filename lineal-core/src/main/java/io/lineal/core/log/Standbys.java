@@ -1,7 +1,5 @@
 package io.lineal.core.log;
 
-import java.util.Iterator;
-
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -9,6 +7,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -20,7 +20,9 @@ final class ByteRing {
   private long endOffset;
   private boolean released;
 
-  /** Adds {@code shareBytes} to {@code pool}. {@code onShrink} runs when that takes a chunk back. */
+  /**
+   * Adds {@code shareBytes} to {@code pool}. {@code onShrink} runs when that takes a chunk back.
+   */
   ByteRing(ChunkPool pool, long shareBytes, Runnable onShrink) {
     this.pool = pool;
     this.shareBytes = shareBytes;

@@ -62,10 +62,10 @@ public final class Checkpointer {
   private final class Checkpoint {
     private final Progress progress = state.getProgress();
     private final long appliedBytes = state.getAppliedBytes();
-    private final long copiedBytes = state.getCopiedBytes();
+    private final long copiedBytes = state.getCopies().getByteCount();
     private final long sampleCount = state.getCursorHistory().getAddedSampleCount();
     private final long exportedSequence = state.getExportedSequence();
-    private final @Nullable UnauditedCopy unauditedCopy = state.getUnauditedCopy();
+    private final @Nullable UnauditedCopy unauditedCopy = state.getCopies().getUnauditedCopy();
     private final LoadProgress load = state.getLoad().getProgress();
     private final long startNanos = runtime.getNanos();
     private final boolean wasRequested = requested;
@@ -175,7 +175,7 @@ public final class Checkpointer {
 
   private boolean hasChangesSince(Checkpoint checkpoint) {
     return state.getPosition() != checkpoint.progress.position()
-        || (checkpoint.unauditedCopy != null && state.getUnauditedCopy() == null)
+        || (checkpoint.unauditedCopy != null && state.getCopies().getUnauditedCopy() == null)
         || state.getAppliedBytes() != checkpoint.appliedBytes
         || !state.getLoad().getProgress().equals(checkpoint.load)
         || state.getCursorHistory().getAddedSampleCount() != checkpoint.sampleCount;
@@ -194,7 +194,7 @@ public final class Checkpointer {
    */
   private double computeLogShareSince(Checkpoint checkpoint) {
     double retentionBytes = (double) runtime.settings().retentionBytes();
-    long copiedBytes = state.getCopiedBytes() - checkpoint.copiedBytes;
+    long copiedBytes = state.getCopies().getByteCount() - checkpoint.copiedBytes;
     long loggedBytes = state.getProgress().loggedBytes() - checkpoint.progress.loggedBytes();
     long appliedBytes = state.getAppliedBytes() - checkpoint.appliedBytes;
     int siteCount = runtime.getOtherSites(state.getMembership()).size() + 1;

@@ -40,7 +40,7 @@ public final class History {
   void addEntry(long position, byte[] entry) {
     entries.add(position, bytes.getEndOffset(), bytes.getEndOffset() + entry.length);
     bytes.append(entry);
-    
+
     if (bytes.getStartOffset() > removedOffset) {
       removeOverwritten();
     }

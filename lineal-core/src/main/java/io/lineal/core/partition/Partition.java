@@ -45,7 +45,7 @@ public record Partition(
         runtime.expiryClock().addStoredLimit(input.orElseThrow().getLong());
         state.restoreExportedSequence(input.orElseThrow().getLong());
         Optional.ofNullable(UnauditedCopy.read(input.orElseThrow()))
-            .ifPresent(state::addUnauditedCopy);
+            .ifPresent(state.getCopies()::addUnauditedCopy);
       }
       if (state.getLoad().isLoading()) {
         state.getLoad().restoreProgress(LoadProgress.read(input.orElseThrow()));

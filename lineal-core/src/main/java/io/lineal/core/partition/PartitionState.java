@@ -6,7 +6,6 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
-import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.FormatLevel;
@@ -16,7 +15,6 @@ import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of a partition. It applies each committed change to the records, as the {@link
@@ -36,22 +34,22 @@ public final class PartitionState {
   private final VersionRules versionRules;
   private final LoadState load = new LoadState(this);
   private SequenceVector predecessors;
-  private SequenceVector copied;
+  private final AppliedCopies copies;
   private final long[] lastCommitTimeMillis;
   private Progress progress;
   private SiteSet masteredSites = SiteSet.EMPTY;
+  private int incarnation;
   private boolean complete;
   private boolean serving;
   private boolean servingAllKeys;
   private boolean restoring;
   private long appliedBytes;
-  private long copiedBytes;
+
   private long multiSiteCount;
   private long localCopyPosition;
-  private long copiedBytesAtCopyEnd;
+
   private long exportedSequence = LogEntry.UNKNOWN_EXPORT;
-  private @Nullable UnauditedCopy unauditedCopy;
-  private boolean hasNewCopy;
+
   private Consumer<FormatLevel> formatLevelListener = _ -> {};
 
   PartitionState(
@@ -65,12 +63,15 @@ public final class PartitionState {
     this.fenceTimer = new FenceTimer(runtime);
     this.cursorHistory = new CursorHistory(runtime);
     this.hotKeyLimiter = new HotKeyLimiter(runtime::getNanos);
-    this.history = new History(runtime.scheduler().getShared(ChunkPool.class, ChunkPool::new), runtime.settings().historyBytes());
+    this.history =
+        new History(
+            runtime.scheduler().getShared(ChunkPool.class, ChunkPool::new),
+            runtime.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.versionRules = new VersionRules(runtime, records, this, cursor);
     this.predecessors = checkpoint.predecessors();
     this.lastCommitTimeMillis = new long[Limits.MAX_SITE_COUNT];
-    this.copied = checkpoint.copied();
+    this.copies = new AppliedCopies(checkpoint.copied());
     this.progress = checkpoint;
     deriveFromProgress();
   }
@@ -195,18 +196,6 @@ public final class PartitionState {
         : getMembership().getSuccession().resolveMaster(namedSite);
   }
 
-  /** K3: bounds the copies of an older format's checkpoint by what {@code origin} has ordered. */
-  public void boundUnknownCopies(int origin, Membership remote, SequenceVector appended) {
-    if (copied.get(origin) == Progress.UNKNOWN_SEQUENCE && remote.getMember(origin).isServing()) {
-      setCopiedSequence(origin, appended.get(origin));
-    }
-  }
-
-  private void setCopiedSequence(int origin, long sequence) {
-    copied = copied.copy(); // Earlier progress shares it.
-    copied.set(origin, sequence);
-  }
-
   /** W1: returns false if the cursor covers a mutation, but not its record's previous one. */
   public boolean hasAllPredecessors() {
     return complete && progress.cursor().covers(predecessors);
@@ -217,9 +206,13 @@ public final class PartitionState {
     return appliedBytes;
   }
 
-  /** Returns the part of {@link #getAppliedBytes} that was record copies in the log. */
-  long getCopiedBytes() {
-    return copiedBytes;
+  public AppliedCopies getCopies() {
+    return copies;
+  }
+
+  /** F8: returns the incarnation of this site. */
+  public int getIncarnation() {
+    return incarnation;
   }
 
   /** Returns when {@code origin} committed the last of its mutations that was applied, or 0. */
@@ -284,10 +277,10 @@ public final class PartitionState {
     if (inSequence) {
       advanceCursor(change);
     } else {
-      countCopy(change);
+      copies.countCopy(change);
     }
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
-      rememberWrites(change, key);
+      recentWrites.addWritesOf(change, key, runtime.getSite());
     }
     return applyDecision(decision, change, key, handle);
   }
@@ -295,7 +288,7 @@ public final class PartitionState {
   /** B7, C4: puts a record ahead of the progress, and returns true if it changed. */
   boolean applyAhead(Change change, Key key, long handle) {
     appliedBytes += change.getLength();
-    rememberWrites(change, key);
+    recentWrites.addWritesOf(change, key, runtime.getSite());
     writeExpiry.handleWriteAhead();
     return applyDecision(versionRules.decideAhead(change, key, handle), change, key, handle);
   }
@@ -308,13 +301,6 @@ public final class PartitionState {
       case SKIP -> {}
     }
     return decision != VersionRules.Decision.SKIP;
-  }
-
-  private void countCopy(Change copy) {
-    copiedBytes += copy.getLength();
-    if (!copied.covers(copy.getOrigin(), copy.getSequence())) {
-      setCopiedSequence(copy.getOrigin(), copy.getSequence());
-    }
   }
 
   private void checkOwnSequence(Change mutation) {
@@ -342,60 +328,17 @@ public final class PartitionState {
   }
 
   /**
-   * Remembers the write IDs in {@code change} (T1). Only a master answers retries, and a move
-   * brings it the key's recent writes (B3). So another site's mutation is remembered only if it is
-   * a move, because a copy from this replica may reach the new master in place of that move.
-   */
-  private void rememberWrites(Change change, Key key) {
-    for (int index = 0; index < change.getRecentWriteCount(); index++) {
-      RecentWrite write = change.getRecentWrite(index);
-      if (recentWrites.find(key, write.writeId()) == null) {
-        recentWrites.add(key, write);
-      }
-    }
-    int origin = change.getOrigin();
-    if (change.isMutation()
-        && (origin == runtime.getSite() || origin != change.getNextMasterSite())) {
-      recentWrites.add(key, RecentWrite.of(change, RecentWrites.RETENTION_MILLIS));
-    }
-  }
-
-  /**
    * Raises the cursor to the copy's target (S3). The copy omitted the records that its base covers,
    * so an incomplete replica whose cursor is below that base keeps its cursor (B4).
    */
   void applyCopyEnd(Change copyEnd) {
     List<SequenceVector> vectors = copyEnd.getCopyVectors();
-    if (copiedBytes != copiedBytesAtCopyEnd) {
-      copiedBytesAtCopyEnd = copiedBytes;
-      addUnauditedCopy(new UnauditedCopy(vectors.getFirst(), /* isFromOtherSite= */ true));
-    }
+    copies.finishSiteCopy(vectors.getFirst());
     if (cursor.covers(vectors.getFirst())) {
       cursor.raiseTo(vectors.get(1));
       predecessors = predecessors.copy();
       predecessors.raiseTo(vectors.getLast());
     }
-  }
-
-  void addUnauditedCopy(UnauditedCopy copy) {
-    hasNewCopy = true;
-    unauditedCopy = unauditedCopy == null ? copy : unauditedCopy.combine(copy);
-  }
-
-  /** C11: returns all unaudited copies if one has ended since the last call, or else null. */
-  public @Nullable UnauditedCopy pollUnauditedCopy() {
-    UnauditedCopy copy = hasNewCopy ? unauditedCopy : null;
-    hasNewCopy = false;
-    return copy;
-  }
-
-  @Nullable UnauditedCopy getUnauditedCopy() {
-    return unauditedCopy;
-  }
-
-  /** Must follow a call of {@link #pollUnauditedCopy} that has returned null. */
-  public void finishAudit() {
-    unauditedCopy = null;
   }
 
   void finishEntry(LogEntry entry) {
@@ -409,12 +352,11 @@ public final class PartitionState {
 
   /** B7: adopts the progress of the local replica whose records have been copied. */
   void finishLocalCopy(Progress source) {
-    addUnauditedCopy(new UnauditedCopy(cursor.copy(), /* isFromOtherSite= */ false));
+    copies.finishLocalCopy(cursor.copy(), source);
     cursor.raiseTo(source.cursor());
     predecessors = predecessors.copy();
     predecessors.raiseTo(source.predecessors());
-    copied = copied.copy();
-    copied.raiseTo(source.copied());
+
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
     load.handleLocalCopyEnd();
@@ -431,12 +373,19 @@ public final class PartitionState {
     required.raiseTo(newlyRequired);
     progress =
         new Progress(
-            position, loggedBytes, cursor.copy(), required, predecessors, membership, copied);
+            position,
+            loggedBytes,
+            cursor.copy(),
+            required,
+            predecessors,
+            membership,
+            copies.getSequences());
     deriveFromProgress();
   }
 
   private void deriveFromProgress() {
     complete = progress.isComplete();
+    incarnation = getMembership().getMember(runtime.getSite()).incarnation();
     serving = getMembership().getMember(runtime.getSite()).isServing();
     masteredSites = findInheritedSites().with(runtime.getSite());
     servingAllKeys = serving && complete;

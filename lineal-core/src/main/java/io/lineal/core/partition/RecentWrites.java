@@ -82,6 +82,24 @@ public final class RecentWrites {
     addWrite(key, write, clockNanos.getAsLong());
   }
 
+  /**
+   * Remembers the write IDs in {@code change}. Only a master answers retries, and a move brings it
+   * the key's recent writes (B3). So a mutation of another site than {@code ownSite} is remembered
+   * only if it is a move, because a copy from this replica may reach the new master in its place.
+   */
+  void addWritesOf(Change change, Key key, int ownSite) {
+    for (int index = 0; index < change.getRecentWriteCount(); index++) {
+      RecentWrite write = change.getRecentWrite(index);
+      if (find(key, write.writeId()) == null) {
+        add(key, write);
+      }
+    }
+    int origin = change.getOrigin();
+    if (change.isMutation() && (origin == ownSite || origin != change.getNextMasterSite())) {
+      add(key, RecentWrite.of(change, RETENTION_MILLIS));
+    }
+  }
+
   private void addWrite(Key key, RecentWrite write, long startNanos) {
     removeExpired(startNanos);
     if (next - oldest == newestById.length) {

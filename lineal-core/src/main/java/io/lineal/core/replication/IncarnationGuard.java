@@ -323,7 +323,7 @@ public final class IncarnationGuard {
   }
 
   private int getOwnIncarnation() {
-    return replica.state().getMembership().getMember(runtime.getSite()).incarnation();
+    return replica.state().getIncarnation();
   }
 
   private SiteSet getPossibleSites() {

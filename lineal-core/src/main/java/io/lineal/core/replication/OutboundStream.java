@@ -1,7 +1,6 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.MemoryLimits;
-
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
@@ -61,7 +60,9 @@ final class OutboundStream {
     this.subscriber = subscriber;
     this.origin = origin;
     long creditBytes = getCreditBytes(replica);
-    this.window = SendWindow.createPooled(runtime, subscriber.getLeaderNode(), creditBytes, MemoryLimits.MAX_STREAM_BYTES);
+    this.window =
+        SendWindow.createPooled(
+            runtime, subscriber.getLeaderNode(), creditBytes, MemoryLimits.MAX_STREAM_BYTES);
     this.pacer = new SendPacer(runtime.scheduler(), this::sendMutations);
     this.replayPacer = SendPacer.forCatchUp(runtime.scheduler(), this::sendMutations);
     this.liveQuota = new LiveTrafficQuota(runtime);

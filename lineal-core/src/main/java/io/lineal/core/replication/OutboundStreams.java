@@ -10,12 +10,17 @@ import java.util.TreeMap;
 
 /** Serves one site's subscriptions: to this site's mutations, and to any that it wants relayed. */
 final class OutboundStreams {
+  private static final OutboundStream[] NO_STREAMS = {};
+
   private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
   private final Map<Integer, ReplayBuffer> replaysByOrigin = new TreeMap<>();
+
+  /** The values of {@link #streamsByOrigin}, which every applied entry visits. */
+  private OutboundStream[] streams = NO_STREAMS;
 
   OutboundStreams(
       ReplicaView replica, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
@@ -43,6 +48,9 @@ final class OutboundStreams {
         stream.acknowledge(status.received().get(origin), status.appended().get(origin));
         continue;
       }
+      if (stream == null && status.subscriptionIds().get(origin) == 0) {
+        continue;
+      }
       if (stream != null) {
         stream.close();
         streamsByOrigin.remove(origin);
@@ -50,9 +58,10 @@ final class OutboundStreams {
       if (status.subscriptionIds().get(origin) != 0) {
         ReplayBuffer replay = replaysByOrigin.computeIfAbsent(origin, this::createReplay);
         streamsByOrigin.put(origin, new OutboundStream(replica, replay, subscriber, origin));
-      } else if (stream != null) {
+      } else {
         Objects.requireNonNull(replaysByOrigin.remove(origin)).close();
       }
+      streams = streamsByOrigin.values().toArray(NO_STREAMS);
     }
     sendMutations();
   }
@@ -63,12 +72,15 @@ final class OutboundStreams {
   }
 
   void sendMutations() {
-    streamsByOrigin.values().forEach(OutboundStream::sendMutations);
+    for (OutboundStream stream : streams) {
+      stream.sendMutations();
+    }
   }
 
   void close() {
     streamsByOrigin.values().forEach(OutboundStream::close);
     streamsByOrigin.clear();
+    streams = NO_STREAMS;
     replaysByOrigin.values().forEach(ReplayBuffer::close);
     replaysByOrigin.clear();
   }

@@ -1,5 +1,7 @@
 package io.lineal.core.tick;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.core.message.Message.ShardHeartbeat;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Scheduler;
@@ -7,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +38,8 @@ public final class ShardTicker {
   private final int minSteadyReplicaCount;
   private final List<TickSchedule> schedules = new ArrayList<>();
   private final ArrayDeque<TickSchedule> unpolled = new ArrayDeque<>();
+
+  private final Map<Long, List<Runnable>> tasksByDueNanos = new HashMap<>();
 
   /** By node, when a replica last listed it as a peer. */
   private final Map<Integer, Long> listedNanosByPeer = new TreeMap<>();
@@ -96,6 +101,18 @@ public final class ShardTicker {
   void addPeers(List<Integer> nodes) {
     Long nowNanos = scheduler.getNanos();
     nodes.forEach(node -> listedNanosByPeer.put(node, nowNanos));
+  }
+
+  void addExactTask(long dueNanos, Runnable task) {
+    List<Runnable> tasks = tasksByDueNanos.get(dueNanos);
+    if (tasks == null) {
+      tasks = new ArrayList<>();
+      tasksByDueNanos.put(dueNanos, tasks);
+      scheduler.scheduleExactly(
+          dueNanos - scheduler.getNanos(),
+          () -> requireNonNull(tasksByDueNanos.remove(dueNanos)).forEach(Runnable::run));
+    }
+    tasks.add(task);
   }
 
   private void startPeriod() {

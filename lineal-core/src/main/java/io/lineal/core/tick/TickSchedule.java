@@ -96,6 +96,14 @@ public final class TickSchedule {
     steady |= tickNanos - wakeEndNanos >= 0;
   }
 
+  /**
+   * Runs {@code task} at {@code dueNanos}, in one task with those of the shard's other replicas for
+   * the same time. Their sends then share frames and system calls.
+   */
+  public void scheduleTogether(long dueNanos, Runnable task) {
+    ticker.addExactTask(dueNanos, () -> scheduler.runInline(task));
+  }
+
   /** Makes the shard send its heartbeats to {@code nodes} for a few seconds. */
   public void addPeers(List<Integer> nodes) {
     ticker.addPeers(nodes);

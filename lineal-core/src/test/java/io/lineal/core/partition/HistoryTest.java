@@ -1,7 +1,5 @@
 package io.lineal.core.partition;
 
-import java.util.Random;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.ByteSink;
@@ -11,6 +9,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

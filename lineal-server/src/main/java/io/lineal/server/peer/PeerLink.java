@@ -59,6 +59,10 @@ final class PeerLink implements OutboundConnection.Listener {
     }
   }
 
+  Transport.Lane getLane() {
+    return lane;
+  }
+
   void connect() {
     var _ = getConnection();
   }

@@ -1,11 +1,15 @@
 package io.lineal.server.peer;
 
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.net.Shard;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outgoing links of one shard, to nodes that are named by their {@link PeerIds}. Only for that
@@ -17,6 +21,11 @@ public final class PeerLinks {
   private record LinkKey(int site, int node, int targetShard, Transport.Lane lane) {}
 
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
+
+  /** Saves each message the lookups of its node and shard in {@link #routedPlacement}. */
+  private final LongObjectMap<PeerLink> linksByRoute = new LongObjectHashMap<>();
+
+  private @Nullable Placement routedPlacement;
   private final Shard shard;
   private final PeerNetwork network;
 
@@ -27,10 +36,37 @@ public final class PeerLinks {
 
   /** Sends {@code frame} at the end of this pass, or drops it. */
   public void send(int node, Transport.Lane lane, PeerFrame frame) {
+    PeerLink link = findEstablishedLink(node, lane, frame.partition());
+    if (link != null) {
+      link.send(frame);
+      return;
+    }
     StorageNodeConfig target = network.findNode(node);
     if (target != null) {
-      send(target, lane, frame);
+      link = selectLink(target, lane, frame.partition());
+      link.send(frame);
+      if (link.getLane() == lane) {
+        linksByRoute.put(encodeRoute(node, lane, frame.partition()), link);
+      }
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal placement only empties the cache.
+  private @Nullable PeerLink findEstablishedLink(int node, Transport.Lane lane, int partition) {
+    Placement placement = network.getReceiver().getPlacement();
+    if (placement != routedPlacement) {
+      routedPlacement = placement;
+      linksByRoute.clear();
+    }
+    PeerLink link = linksByRoute.get(encodeRoute(node, lane, partition));
+    return link != null && link.isEstablished() ? link : null;
+  }
+
+  /** The map probes linearly from a key's hash code, so the bijective multiplication spreads it. */
+  @SuppressWarnings("EnumOrdinal")
+  private static long encodeRoute(int node, Transport.Lane lane, int partition) {
+    long route = (long) node << Integer.SIZE | lane.ordinal() << Short.SIZE | (char) partition;
+    return route * 0x9E3779B97F4A7C15L;
   }
 
   /** Like the other {@code send}, for a {@code target} that the placement need not have. */

@@ -18,8 +18,11 @@ import io.lineal.server.peer.PeerNetwork;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,10 @@ public final class PlacementService {
   private static final Duration POSITIONS_TIMEOUT = Duration.ofSeconds(3);
   private static final int ROUNDS_PER_REPORT = 4;
 
+  /** Only the loads then change, over minutes, and a plan weighs every partition on every node. */
+  private static final int ROUNDS_PER_STABLE_PLAN = 20;
+
+  private final Map<Integer, Decoded> announcementsByNode = new ConcurrentHashMap<>();
   private final LoadMeter loadMeter = new LoadMeter();
   private final ClusterConfig config;
   private final StorageNodeConfig self;
@@ -51,6 +58,17 @@ public final class PlacementService {
   private final SharedValue<Placement> stored;
   private @Nullable Placement published;
   private long roundCount;
+  private @Nullable SiteView plannedView;
+
+  private static final class Decoded {
+    final byte[] bytes;
+    final NodeMessage message;
+
+    Decoded(byte[] bytes, NodeMessage message) {
+      this.bytes = bytes;
+      this.message = message;
+    }
+  }
 
   public PlacementService(
       ClusterConfig config,
@@ -154,7 +172,7 @@ public final class PlacementService {
 
   /** May be called on any thread. */
   public void handleMessage(int node, byte[] bytes) {
-    switch (NodeMessage.decode(bytes)) {
+    switch (decodeMessage(node, bytes)) {
       case NodeMessage.Announcement announcement ->
           controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement));
       case NodeMessage.Loads report ->
@@ -166,6 +184,19 @@ public final class PlacementService {
       case NodeMessage.CommittedPositions committed ->
           positionExchange.handlePositions(node, committed.positions());
     }
+  }
+
+  /** A node repeats its announcement, which lists all its replicas, ten times a second. */
+  private NodeMessage decodeMessage(int node, byte[] bytes) {
+    Decoded last = announcementsByNode.get(node);
+    if (last != null && Arrays.equals(last.bytes, bytes)) {
+      return last.message;
+    }
+    NodeMessage message = NodeMessage.decode(bytes);
+    if (message instanceof NodeMessage.Announcement) {
+      announcementsByNode.put(node, new Decoded(bytes, message));
+    }
+    return message;
   }
 
   private void checkSiteIds(Placement placement) {
@@ -318,7 +349,13 @@ public final class PlacementService {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A view is replaced only after a change.
   private void rebalanceReplicas(SiteView view) throws IOException {
+    if (view == plannedView
+        && view.getLocalPlacement().stable()
+        && roundCount % ROUNDS_PER_STABLE_PLAN != 0) {
+      return;
+    }
     SitePlacement current = view.getLocalPlacement();
     SitePlacement planned =
         new Rebalancer(config, current, view.health(), loadMeter.getAverages()).planPlacement();
@@ -330,6 +367,7 @@ public final class PlacementService {
             .equals(planned)) {
       logChanges(current, planned);
     }
+    plannedView = planned.equals(current) ? view : null;
   }
 
   private static void logChanges(SitePlacement previous, SitePlacement next) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Exchanges announcements within the site, and derives the {@link SiteView} from them and the
@@ -31,7 +32,7 @@ public final class SiteMonitor {
   private final Announcements announcements;
   private final CutPolicy cutPolicy;
   private final OneWayCuts oneWayCuts = new OneWayCuts();
-  private final Map<Integer, Long> leaderAnnouncementNanos = new ConcurrentHashMap<>();
+  private final AtomicLongArray leaderAnnouncementNanos;
   private final Set<Integer> stalledShards = ConcurrentHashMap.newKeySet();
   private Placement placement;
   private long clusterId;
@@ -50,6 +51,7 @@ public final class SiteMonitor {
       PeerLinks links,
       Runnable onTopologyChange) {
     this.config = config;
+    this.leaderAnnouncementNanos = new AtomicLongArray(config.partitionCount());
     this.self = self;
     this.controlShard = controlShard;
     this.links = links;
@@ -88,8 +90,8 @@ public final class SiteMonitor {
    * called on any thread.
    */
   public long getLeaderSilenceNanos(int partition) {
-    Long announcementNanos = leaderAnnouncementNanos.get(partition);
-    return announcementNanos == null ? Long.MAX_VALUE : System.nanoTime() - announcementNanos;
+    long announcementNanos = leaderAnnouncementNanos.get(partition);
+    return announcementNanos == 0 ? Long.MAX_VALUE : System.nanoTime() - announcementNanos;
   }
 
   /** See {@link Transport#shouldReplaceLeader}. May be called on any thread. */
@@ -149,8 +151,9 @@ public final class SiteMonitor {
    * called on any thread.
    */
   public boolean isShardStalled(int partition) {
-    return stalledShards.contains(
-        view.placement().getShard(self, partition, config.getThreadCount(self.id())));
+    return !stalledShards.isEmpty()
+        && stalledShards.contains(
+            view.placement().getShard(self, partition, config.getThreadCount(self.id())));
   }
 
   public void removeLocalState(int partition) {
@@ -168,9 +171,11 @@ public final class SiteMonitor {
       return;
     }
     long nowNanos = System.nanoTime();
-    announcement.states().stream()
-        .filter(ReplicaState::leader)
-        .forEach(state -> leaderAnnouncementNanos.put(state.partition(), nowNanos));
+    for (ReplicaState state : announcement.states()) {
+      if (state.leader() && state.partition() < config.partitionCount()) {
+        leaderAnnouncementNanos.setRelease(state.partition(), nowNanos | 1); // 0 stands for never.
+      }
+    }
     refreshViewIf(announcements.put(node, announcement));
   }
 

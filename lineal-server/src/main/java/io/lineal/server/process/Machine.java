@@ -1,15 +1,12 @@
 package io.lineal.server.process;
 
-import io.lineal.store.StoreEngine;
-
-import io.lineal.config.StorageNodeConfig;
-
-import io.lineal.config.ClusterConfig;
-
 import com.sun.management.OperatingSystemMXBean;
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.Settings;
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
+import io.lineal.store.StoreEngine;
 import java.lang.management.ManagementFactory;
 
 /** The resources that this process may use, after CPU affinity and container limits. */
@@ -50,7 +47,10 @@ public record Machine(int coreCount, long memoryBytes) {
               .formatted(
                   Settings.CACHE_SIZE,
                   Units.formatSize(settings.cacheBytes()),
-                  formatMebibytes(heapBytes), formatMebibytes(otherBytes), replicaCount, formatMebibytes(memoryBytes)));
+                  formatMebibytes(heapBytes),
+                  formatMebibytes(otherBytes),
+                  replicaCount,
+                  formatMebibytes(memoryBytes)));
     }
     if (settings.historyBytes() > heapBytes / 2) {
       throw new ConfigException(

@@ -1,13 +1,12 @@
 package io.lineal.store.disk;
 
-import java.util.function.Supplier;
-
 import io.lineal.core.spi.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs one store's tasks and the callbacks of its reads on the owner thread. After a failure or

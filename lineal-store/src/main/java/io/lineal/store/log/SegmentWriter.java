@@ -21,8 +21,6 @@ final class SegmentWriter {
   /** Buffers grow with their segment, so that a store with few writes takes little memory. */
   private static final int MIN_BUFFER_BYTES = 32 << 10;
 
-  
-
   /** Bounds the summary of tiny records, which is read and held in one piece. */
   private static final int SEGMENT_BYTES_PER_SUMMARY_BYTE = 8;
 
@@ -83,7 +81,8 @@ final class SegmentWriter {
     Buffer next =
         new Buffer(
             segment,
-            segment.dataLength - carriedLength, buffers.acquireArray(
+            segment.dataLength - carriedLength,
+            buffers.acquireArray(
                 alignToBlock(
                     Math.max(
                         carriedLength + maxLength,
@@ -184,6 +183,4 @@ final class SegmentWriter {
           buffers.releaseArray(bytes);
         });
   }
-
-  
 }
