@@ -106,7 +106,7 @@ public final class StoreEngine implements AutoCloseable {
             PagePool.MIN_PAGE_BYTES,
             PagePool.MAX_PAGE_BYTES);
     return Math.max(storeCount * MIN_CACHE_BYTES - cacheBytes, 0)
-        + storeCount * PARTLY_FILLED_PAGE_COUNT * pageBytes;
+        + pageBytes * PARTLY_FILLED_PAGE_COUNT * storeCount;
   }
 
   /** Returns a reader for one of {@code loopCount} event loops. It is closed with this engine. */
