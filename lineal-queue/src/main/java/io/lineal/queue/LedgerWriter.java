@@ -4,6 +4,7 @@ import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.ledger.FenceCheck;
+import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.ledger.QuorumWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,7 +98,7 @@ final class LedgerWriter implements PartitionLog.Writer {
         new QuorumWriter.Listener() {
           @Override
           public void onCommitted(long entryId, long recoveryEntryId) {
-            owner.execute(() -> reportCommit(listener, entryId, recoveryEntryId));
+            owner.execute(new CommitReport(LedgerWriter.this, entryId, recoveryEntryId));
           }
 
           @Override
@@ -128,7 +129,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    ledgers.getClient().dispatch(_ -> Objects.requireNonNull(quorumWriter).append(body));
+    ledgers.getClient().dispatch(new AppendCall(this, body));
   }
 
   @Override
@@ -148,13 +149,56 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    long ledgerId = ledgers.getLastLedgerId(chain);
-    Ensemble ensemble = chain.ensemble();
-    Runnable relay = () -> owner.execute(() -> reportConfirmation(onNotFenced, null));
-    ledgers.getClient().dispatch(_ -> getFenceCheck(ledgerId, ensemble).addWaiter(relay));
+    ledgers.getClient().dispatch(new FenceCheckCall(chain, onNotFenced));
   }
 
-  private FenceCheck getFenceCheck(long ledgerId, Ensemble ensemble) {
+  /**
+   * Goes to the client's loop, and after its votes back to the owner. It is one object, because a
+   * capturing lambda costs a call into the VM (journal/capturing-lambdas.md).
+   */
+  private final class FenceCheckCall implements Consumer<LedgerClient>, Runnable {
+    private final LedgerChain chainAtCall;
+    private final Runnable onNotFenced;
+    private boolean hasVotes;
+
+    FenceCheckCall(LedgerChain chainAtCall, Runnable onNotFenced) {
+      this.chainAtCall = chainAtCall;
+      this.onNotFenced = onNotFenced;
+    }
+
+    @Override
+    public void accept(LedgerClient client) {
+      getFenceCheck(chainAtCall).addWaiter(this);
+    }
+
+    @Override
+    public void run() {
+      if (hasVotes) {
+        reportConfirmation(onNotFenced, null);
+      } else {
+        hasVotes = true;
+        owner.execute(this);
+      }
+    }
+  }
+
+  private record CommitReport(LedgerWriter writer, long entryId, long recoveryEntryId)
+      implements Runnable {
+    @Override
+    public void run() {
+      writer.reportCommit(Objects.requireNonNull(writer.listener), entryId, recoveryEntryId);
+    }
+  }
+
+  private record AppendCall(LedgerWriter writer, ByteBuffer body)
+      implements Consumer<LedgerClient> {
+    @Override
+    public void accept(LedgerClient client) {
+      Objects.requireNonNull(writer.quorumWriter).append(body);
+    }
+  }
+
+  private FenceCheck getFenceCheck(LedgerChain chainAtCall) {
     if (fenceCheck == null) {
       Consumer<IOException> onFailure =
           cause -> owner.execute(() -> reportFailure(Objects.requireNonNull(listener), cause));
@@ -162,7 +206,10 @@ final class LedgerWriter implements PartitionLog.Writer {
           ledgers
               .getClient()
               .getFenceChecker()
-              .createCheck(ledgerId, ensemble.bookieIds(), onFailure);
+              .createCheck(
+                  ledgers.getLastLedgerId(chainAtCall),
+                  chainAtCall.ensemble().bookieIds(),
+                  onFailure);
     }
     return fenceCheck;
   }

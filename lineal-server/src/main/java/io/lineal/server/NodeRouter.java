@@ -226,9 +226,14 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     ReplicaRunner replica = replicas.findReplica(partition);
     if (replica != null && !monitor.isCutOneWay(node)) {
       replica.submitMessage(
-          node,
-          decodeMessage(partition, frame),
-          reply -> returnPath.accept(new PeerFrame(partition, reply)));
+          node, decodeMessage(partition, frame), new ReturnPath(partition, returnPath));
+    }
+  }
+
+  private record ReturnPath(int partition, Consumer<PeerFrame> frames) implements Consumer<byte[]> {
+    @Override
+    public void accept(byte[] message) {
+      frames.accept(new PeerFrame(partition, message));
     }
   }
 

@@ -68,7 +68,9 @@ public record LogEntry(
     membership.write(output);
     int changesOffset = output.size();
     output.ensureExactCapacity(changesOffset + sumLengths(runs, ChangeRun::changes));
-    runs.forEach(run -> output.put(run.changes()));
+    for (ChangeRun run : runs) {
+      output.put(run.changes());
+    }
     return new LogEntry(
         epoch,
         loggedBytes,

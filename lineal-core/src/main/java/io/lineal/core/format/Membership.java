@@ -90,10 +90,14 @@ public record Membership(
   public void write(ByteSink output) {
     int flags = (purge.hasStarted() ? PURGE_FLAG : 0) | formatLevel.select(0, CURRENT_LEVEL_FLAG);
     output.putLong(clusterId).putByte(members.size() | flags);
-    members.forEach(member -> member.write(output));
+    for (Member member : members) {
+      member.write(output);
+    }
     insertTable.write(output);
     output.putInt(lostRanges.size());
-    lostRanges.forEach(range -> range.write(output));
+    for (LostRange range : lostRanges) {
+      range.write(output);
+    }
     output.putLong(leaseNanos);
     if (purge.hasStarted()) {
       purge.write(output);

@@ -308,7 +308,14 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     } else if (!timerSet || dueNanos - timerNanos < 0) {
       timerSet = true;
       timerNanos = dueNanos;
-      runtime.ticks().scheduleTogether(dueNanos, () -> handleTimer(dueNanos));
+      runtime.ticks().scheduleTogether(dueNanos, new Timer(this, dueNanos));
+    }
+  }
+
+  private record Timer(Appender appender, long dueNanos) implements Runnable {
+    @Override
+    public void run() {
+      appender.handleTimer(dueNanos);
     }
   }
 

@@ -19,10 +19,18 @@ public final class FenceChecker {
   private final Runnable roundStarter = this::startRound;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long startedRound;
+  private long confirmedRound;
   private boolean startScheduled;
   private boolean closed;
 
   private record Waiter(long round, Runnable onConfirmed) {}
+
+  private record RoundEnd(FenceChecker checker, long round) implements Runnable {
+    @Override
+    public void run() {
+      checker.finishRound(round);
+    }
+  }
 
   public FenceChecker(ReplicaView replica, PartitionLog.Writer writer, CommitLog commitLog) {
     this.replica = replica;
@@ -47,6 +55,11 @@ public final class FenceChecker {
     return startedRound + 1;
   }
 
+  /** Returns the last round that has succeeded, which confirms the earlier ones too. */
+  public long getConfirmedRound() {
+    return confirmedRound;
+  }
+
   public void close() {
     closed = true;
     waiters.clear();
@@ -57,11 +70,11 @@ public final class FenceChecker {
     if (closed) {
       return;
     }
-    long round = ++startedRound;
+    Runnable onConfirmed = new RoundEnd(this, ++startedRound);
     if (needsCommit()) {
-      commitLog.confirmLeadership(() -> finishRound(round));
+      commitLog.confirmLeadership(onConfirmed);
     } else {
-      writer.checkFence(() -> finishRound(round));
+      writer.checkFence(onConfirmed);
     }
   }
 
@@ -76,6 +89,7 @@ public final class FenceChecker {
 
   /** A fence check can overtake a commit. It then confirms the earlier rounds too. */
   private void finishRound(long round) {
+    confirmedRound = Math.max(confirmedRound, round);
     while (!waiters.isEmpty() && waiters.getFirst().round() <= round) {
       waiters.removeFirst().onConfirmed().run();
     }

@@ -7,6 +7,7 @@ import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
@@ -20,6 +21,7 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.WriteRequest;
+import java.util.List;
 
 /**
  * N6: checks what a message to one partition must satisfy in every state of its replica: lengths,
@@ -266,12 +268,18 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     }
     for (Member member : membership.members()) {
       checkSite(member.takeover().successorSite());
-      member.takeover().pendingRanges().forEach(range -> checkSite(range.site()));
+      checkRanges(member.takeover().pendingRanges());
     }
-    membership.lostRanges().forEach(range -> checkSite(range.site()));
+    checkRanges(membership.lostRanges());
     PurgeState purge = membership.purge();
     checkVectors(purge.completed().horizon(), purge.completed().end(), purge.releaseSequences());
     checkVectors(purge.latest().horizon(), purge.latest().end());
+  }
+
+  private void checkRanges(List<LostRange> ranges) {
+    for (LostRange range : ranges) {
+      checkSite(range.site());
+    }
   }
 
   private void checkVectors(SequenceVector... vectors) {

@@ -37,6 +37,15 @@ public final class Applier {
 
   private record Batch(ChangeReader changes, Kind kind, Runnable onApplied) {}
 
+  private record EntryEnd(PartitionState state, LogEntry entry, Runnable onApplied)
+      implements Runnable {
+    @Override
+    public void run() {
+      state.finishEntry(entry);
+      onApplied.run();
+    }
+  }
+
   private enum Kind {
     ENTRY,
     AHEAD,
@@ -67,13 +76,7 @@ public final class Applier {
   /** Submits the committed entry that follows {@link #getSubmittedPosition}. */
   public void submitEntry(LogEntry entry, Runnable onApplied) {
     submittedPosition++;
-    submitBatch(
-        entry.readChanges(),
-        Kind.ENTRY,
-        () -> {
-          state.finishEntry(entry);
-          onApplied.run();
-        });
+    submitBatch(entry.readChanges(), Kind.ENTRY, new EntryEnd(state, entry, onApplied));
   }
 
   /** Submits committed changes from this site's leader that alter records, but not the progress. */

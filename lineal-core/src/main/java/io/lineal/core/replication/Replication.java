@@ -372,7 +372,9 @@ public final class Replication {
 
   /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
   public void handleEntryApplied() {
-    sites.forEach(site -> streamsBySite.get(site.getSite()).sendMutations());
+    for (RemoteSite site : sites) {
+      streamsBySite.get(site.getSite()).sendMutations();
+    }
     if (confirmedMultiSiteCount != replica.state().getMultiSiteCount()) {
       confirmedMultiSiteCount = replica.state().getMultiSiteCount();
       sites.forEach(this::sendStatus);

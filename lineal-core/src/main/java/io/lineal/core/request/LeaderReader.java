@@ -29,6 +29,7 @@ final class LeaderReader {
   private final PendingCalls calls;
   private final CacheReader cacheReader;
   private final ReadRing ring;
+  private final Runnable confirmationTask = this::handleConfirmation;
   private final Runnable answerTask = this::answerConfirmedReads;
   private final long[] keyHashes = new long[PREFETCH_COUNT];
 
@@ -80,14 +81,14 @@ final class LeaderReader {
     if (awaitedRound != round) {
       awaitedRound = round;
       awaitedRoundNanos = runtime.getNanos();
-      fenceChecker.addWaiter(() -> handleConfirmation(round));
+      fenceChecker.addWaiter(confirmationTask);
     }
     ring.add(read, responder, round, awaitedRoundNanos);
   }
 
   /** One reply of the queue confirms several rounds, whose reads are prefetched together. */
-  private void handleConfirmation(long round) {
-    confirmedRound = round;
+  private void handleConfirmation() {
+    confirmedRound = fenceChecker.getConfirmedRound();
     if (!answerScheduled) {
       answerScheduled = true;
       runtime.scheduler().execute(answerTask);

@@ -59,6 +59,8 @@ final class MovePolicy {
 
   void tick() {
     contendedKeys.removeExpiredKeys();
-    hotKeyExpiryNanos.values().removeIf(runtime::hasReached);
+    if (!hotKeyExpiryNanos.isEmpty()) {
+      hotKeyExpiryNanos.values().removeIf(runtime::hasReached);
+    }
   }
 }

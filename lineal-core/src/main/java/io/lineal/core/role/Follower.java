@@ -211,7 +211,14 @@ final class Follower {
         return;
       }
       LogEntry entry = uncommitted.removeFirst();
-      applier.submitEntry(entry, () -> acknowledgeEntry(entry));
+      applier.submitEntry(entry, new Acknowledgement(this, entry));
+    }
+  }
+
+  private record Acknowledgement(Follower follower, LogEntry entry) implements Runnable {
+    @Override
+    public void run() {
+      follower.acknowledgeEntry(entry);
     }
   }
 
@@ -304,7 +311,8 @@ final class Follower {
       // Set before the entries are submitted, because acknowledgeEntry reports its position.
       target = next;
       for (LogEntry entry : entries) {
-        applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledgeEntry(entry));
+        applier.submitAhead(
+            selectChanges(entry, reachedSlot), new Acknowledgement(Follower.this, entry));
       }
     }
 

@@ -39,7 +39,7 @@ public final class ShardTicker {
   private final List<TickSchedule> schedules = new ArrayList<>();
   private final ArrayDeque<TickSchedule> unpolled = new ArrayDeque<>();
 
-  private final Map<Long, List<Runnable>> tasksByDueNanos = new HashMap<>();
+  private final Map<Long, List<ReplicaTask>> tasksByDueNanos = new HashMap<>();
 
   /** By node, when a replica last listed it as a peer. */
   private final Map<Integer, Long> listedNanosByPeer = new TreeMap<>();
@@ -48,6 +48,12 @@ public final class ShardTicker {
   private long periodWallMillis;
   private int addedCount;
   private boolean timerSet;
+
+  private record ReplicaTask(Scheduler owner, Runnable task) {
+    void run() {
+      owner.runInline(task);
+    }
+  }
 
   /** Sends an encoded heartbeat to the {@link HeartbeatTable} of a node, or drops it. */
   @FunctionalInterface
@@ -103,16 +109,16 @@ public final class ShardTicker {
     nodes.forEach(node -> listedNanosByPeer.put(node, nowNanos));
   }
 
-  void addExactTask(long dueNanos, Runnable task) {
-    List<Runnable> tasks = tasksByDueNanos.get(dueNanos);
+  void addExactTask(long dueNanos, Scheduler owner, Runnable task) {
+    List<ReplicaTask> tasks = tasksByDueNanos.get(dueNanos);
     if (tasks == null) {
       tasks = new ArrayList<>();
       tasksByDueNanos.put(dueNanos, tasks);
       scheduler.scheduleExactly(
           dueNanos - scheduler.getNanos(),
-          () -> requireNonNull(tasksByDueNanos.remove(dueNanos)).forEach(Runnable::run));
+          () -> requireNonNull(tasksByDueNanos.remove(dueNanos)).forEach(ReplicaTask::run));
     }
-    tasks.add(task);
+    tasks.add(new ReplicaTask(owner, task));
   }
 
   private void startPeriod() {

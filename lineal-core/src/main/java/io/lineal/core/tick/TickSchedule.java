@@ -101,7 +101,7 @@ public final class TickSchedule {
    * the same time. Their sends then share frames and system calls.
    */
   public void scheduleTogether(long dueNanos, Runnable task) {
-    ticker.addExactTask(dueNanos, () -> scheduler.runInline(task));
+    ticker.addExactTask(dueNanos, scheduler, task);
   }
 
   /** Makes the shard send its heartbeats to {@code nodes} for a few seconds. */

@@ -307,8 +307,23 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. */
   public void submitMessage(int node, Message message, Consumer<byte[]> returnPath) {
-    Runnable task = () -> scheduler.runInline(() -> handleMessage(node, message, returnPath));
-    shard.dispatch(isReplication(message) ? () -> shard.runAfterReplies(task) : task);
+    Runnable task = scheduler.guardTask(new MessageTask(this, node, message, returnPath));
+    if (!isReplication(message)) {
+      shard.dispatch(task);
+    } else if (shard.inEventLoop()) {
+      shard.runAfterReplies(task);
+    } else {
+      shard.execute(() -> shard.runAfterReplies(task));
+    }
+  }
+
+  private record MessageTask(
+      ReplicaRunner runner, int node, Message message, Consumer<byte[]> returnPath)
+      implements Runnable {
+    @Override
+    public void run() {
+      runner.handleMessage(node, message, returnPath);
+    }
   }
 
   /** Returns true for the messages of the stream lane, which stay in order among themselves. */

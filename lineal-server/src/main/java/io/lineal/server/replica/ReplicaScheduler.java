@@ -15,6 +15,14 @@ final class ReplicaScheduler implements SystemScheduler {
   private final Consumer<Throwable> onFailure;
   private boolean stopped;
 
+  /** Not a lambda, which costs a call into the VM (journal/capturing-lambdas.md). */
+  private record GuardedTask(ReplicaScheduler scheduler, Runnable task) implements Runnable {
+    @Override
+    public void run() {
+      scheduler.runInline(task);
+    }
+  }
+
   ReplicaScheduler(
       Shard shard, ClockSynchronization clockSynchronization, Consumer<Throwable> onFailure) {
     this.shard = shard;
@@ -39,17 +47,17 @@ final class ReplicaScheduler implements SystemScheduler {
 
   @Override
   public void execute(Runnable task) {
-    shard.deferFromAnyThread(() -> runInline(task));
+    shard.deferFromAnyThread(guardTask(task));
   }
 
   @Override
   public void executeInBackground(Runnable task) {
-    shard.deferToBackground(() -> runInline(task));
+    shard.deferToBackground(guardTask(task));
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    Runnable guarded = () -> runInline(task);
+    Runnable guarded = guardTask(task);
     if (delayNanos >= CoarseTimers.MIN_DELAY_NANOS && shard.inEventLoop()) {
       getShared(CoarseTimers.class, () -> new CoarseTimers(shard)).addTimer(delayNanos, guarded);
     } else {
@@ -59,7 +67,7 @@ final class ReplicaScheduler implements SystemScheduler {
 
   @Override
   public void scheduleExactly(long delayNanos, Runnable task) {
-    shard.runExactlyAfter(delayNanos, () -> runInline(task));
+    shard.runExactlyAfter(delayNanos, guardTask(task));
   }
 
   @Override
@@ -72,6 +80,11 @@ final class ReplicaScheduler implements SystemScheduler {
     } catch (Throwable failure) {
       onFailure.accept(failure);
     }
+  }
+
+  /** Returns a task that passes {@code task} to {@link #runInline}. */
+  Runnable guardTask(Runnable task) {
+    return new GuardedTask(this, task);
   }
 
   boolean isStopped() {
