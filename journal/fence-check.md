@@ -68,6 +68,19 @@ A profile of the answering thread (39 us per round of two messages, on a busy ma
 and allocator, and the codec. Each runs with cold caches, since the shard has used the CPU in between. So checks now skip Netty's allocator and
 pipeline, their messages have arrays instead of maps, and the answering threads have no timer. Those were not timed one by one.
 
+## A blocking thread per connection
+
+The answering threads still took 1.2 cores, of which 0.4 were in user space and 0.25 in `epoll`. Each connection now leaves Netty at its first check, for a thread that only reads, decodes, answers and writes.
+With TLS it continues the session's `SSLEngine`.
+
+| | Netty's loops | Blocking threads |
+| --- | --- | --- |
+| CPU per message; one site and 8,300 messages/s, both builds at once on a busy machine | 26 us | 20 us |
+| The main job at 1,000,000/s; idle machine, one run each | 1.23 cores | 0.97 |
+
+I had expected half. In a profile, 90% of what remains is inside the two system calls: the context switch, and the delivery on loopback. A large site's queue node now has a thread for each shard, up to 2,048, and
+loses the batching of one loop; that is not measured.
+
 ## One sync for a site's aligned appends: no gain
 
 A site's leaders append at the same time, but their entries arrive spread over a sync or two. I let the node learn the size of those bursts, and wait up to 1 ms for the rest.
@@ -86,7 +99,8 @@ and the progress file 5%. On this machine's ext4, each fdatasync also wrote the 
 | Option | Why not |
 | --- | --- |
 | One round for all shards of a storage node | A shard would wait for the slowest of the others, and be woken by another thread. With two shards per node it saves a third at best |
-| A blocking thread per connection | The profile suggests half of the answering cost. It needs a second TLS path, and loses the batching of a large site |
+| A committed append that counts as a round | A shard has ten rounds for each append, and an append waits for a sync |
+| Asking one node | Its fence would be needed in every failover, so a site could not lose that node and a leader together |
 | CPUs reserved for the answering threads | Every round would still wake other CPUs, and the generator needs them at higher rates |
 | Reading a local queue node's fences from shared memory | A real site has at most one of the three on a shard's machine, so only the benchmark would gain |
 | Datagrams | No TLS |

@@ -53,6 +53,36 @@ other jobs' writes, but did not show that.
 - `-XX:TieredStopAtLevel=1` used 1.9 to 2.3 cores, but the p50 was 18 to 26 ms. The flag also applied
   to the client, and the disk was shared, so the cause is unknown. It was not adopted.
 
+## The zeros of new segments
+
+The main job wrote 5.3 to 8.1 KB per write at the queue nodes, where the entries need 3.9, and its write p99 had stalls of 200 to 400 ms. While a log grows, each segment was written
+twice. All 15 nodes log the same bytes, so they filled their 32 MiB at the same moment.
+
+A model in C had 15 journals that each synced 36 KB 300 times a second, for 9 s. The first two columns are one run on a machine without other jobs, whose host stole CPU time. The third is two runs at a load average of 60 to 75 on 32 cores.
+
+| New segments | Median, ms | p99, ms | Busy machine: median; p99 | Written per byte |
+| --- | --- | --- | --- | --- |
+| None: one file is reused | 1.5 | 10 | 0.6, 1.2; 7, 9 | 1.0 |
+| Filled at once, as before | 1.9 | 187 | 0.6, 2.3; 51, 68 | 2.0 |
+| Filled in paced chunks of 256 KiB | 1.1 | 8 | 1.4, 2.9; 26, 19 | 2.0 |
+| `fallocate` | 1.4 | 11 | 8, 34; 51, 161 | 1.0 |
+
+Each write to an allocated block converts an extent. I take the busy machine's delay for the kernel thread that does so, but did not trace it. This ext4 has no journal; with one, each such sync also commits it, which I did not measure.
+So a journal that writes less than 8 MB/s keeps the zeros, now paced, and a faster one only allocates. Either way a segment's later uses are the same.
+
+`peak.toml` at five sites and 1,000,000 operations/s, one run each on an idle machine:
+
+| Build | Records | Queue nodes, MB/s | Their KB per write | All disk bytes per write |
+| --- | --- | --- | --- | --- |
+| Before | 500,000 | 453 | 6.5 | |
+| Paced zeros | 2 million | 369 | 5.3 | 7,425 |
+| And `fallocate` | 1 million | 268 | 3.8 | 5,723 |
+
+The runs differ in how long their logs grew, so the first two rows do not show a gain of the pacing. Stalls of 120 to 300 ms remained in the last run, about every 33 s.
+
+**Wrong guess: padding, hints and inodes.** I expected them to be a large part of the excess. Without the zeros nothing measurable is left above the entries: padding is 2 KiB per sync, or about 0.1 KB per write.
+The progress file reaches the disk once in 30 s. Only an ext4 without a journal writes the inode in each `fdatasync`, and those bytes are not in a process's count. A smaller pool was not tried, because the files are the retained log.
+
 ## What is left
 
 A node spends 230 to 360 us of CPU per entry at this load; it was not profiled. Each append wakes the

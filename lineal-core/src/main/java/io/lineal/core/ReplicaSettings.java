@@ -3,6 +3,7 @@ package io.lineal.core;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.FormatLevel;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * The identity and tuning of one partition replica. Byte limits are per partition.
@@ -16,8 +17,7 @@ import java.time.Duration;
  *     streams and relays
  * @param memoryLimits the memory for requests and for messages in flight
  * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites
- * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
- * @param maxLogBytes S4: the log size at which writes are refused
+ * @param logLimits gives the current limits of the log, without blocking
  * @param feedRetention W2: how long the log is kept for feeds, within a part of the retention
  * @param tombstoneRetention G1: the age at which a tombstone may be purged
  * @param versionBase C5: every version of this cluster's generation is above it
@@ -36,16 +36,14 @@ public record ReplicaSettings(
     long historyBytes,
     MemoryLimits memoryLimits,
     long copyBytesPerSecond,
-    long retentionBytes,
-    long maxLogBytes,
+    Supplier<LogLimits> logLimits,
     Duration feedRetention,
     Duration tombstoneRetention,
     long versionBase,
     long queueId,
     FormatLevel initialFormatLevel) {
 
-  /** S2: returns the log that is kept during a copy, at its sources and at its receiver. */
-  public long getExtendedRetentionBytes() {
-    return (retentionBytes + maxLogBytes) / 2;
+  public LogLimits getLogLimits() {
+    return logLimits.get();
   }
 }

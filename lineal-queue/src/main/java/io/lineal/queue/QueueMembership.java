@@ -220,7 +220,7 @@ public record QueueMembership(
     return members.stream().map(QueueMember::group).distinct().count() > 1;
   }
 
-  int getGroup(int partition) {
+  public int getGroup(int partition) {
     return logGroups.get(partition % logGroups.size());
   }
 

@@ -29,7 +29,7 @@ public final class FormatVersions {
     Map<String, Integer> versions = new TreeMap<>(QueueFormats.getVersions(level));
     versions.put("wire_protocol", level.select(HelloFrame.VERSION, 6));
     versions.put("peer_message", level.select(MessageCodec.FORMAT_VERSION, 6));
-    versions.put("node_message", NodeMessage.VERSION);
+    versions.put("node_message", NodeMessage.getVersion(level));
     versions.put("placement", PlacementFormat.VERSION);
     versions.put("session_token", (int) SessionToken.FORMAT_VERSION);
     versions.put("log_entry", LogEntry.getFormatVersion(level));

@@ -37,6 +37,7 @@ import io.lineal.server.net.Shard;
 import io.lineal.server.peer.InboundConnection;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.peer.PeerNetwork;
+import io.lineal.server.placement.LogSpacePool;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.NodeExpiryClock;
@@ -112,6 +113,10 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
             stores,
             DiskReaders.create(stores, shards),
             queue,
+            new LogSpacePool(
+                config.settings().retentionBytes(),
+                config.settings().maxLogBytes(),
+                config.partitionCount()),
             isWarm,
             latencies,
             new RequestDiagnostics(

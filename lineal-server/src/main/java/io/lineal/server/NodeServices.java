@@ -104,7 +104,10 @@ final class NodeServices implements NodeRouter.Control, NodeView {
             monitor,
             router.getNetwork(),
             queue,
-            replicas);
+            replicas,
+            environment.logSpace(),
+            environment.formatLevel(),
+            environment.shards().size());
     this.commands = placement.createCommands(tls);
   }
 

@@ -1,5 +1,7 @@
 package io.lineal.simulator;
 
+import com.google.common.base.Suppliers;
+import io.lineal.core.LogLimits;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
@@ -169,8 +171,7 @@ record Configuration(
         historyBytes,
         new MemoryLimits(memoryBytes),
         copyBytesPerSecond,
-        retentionBytes,
-        maxLogBytes,
+        Suppliers.ofInstance(LogLimits.createFixed(retentionBytes, maxLogBytes)),
         FEED_RETENTION,
         tombstoneRetention,
         /* versionBase= */ 0,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.LogLimits;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.catchup.CopySource;
@@ -313,8 +314,7 @@ final class StoredPartitionTest {
             0,
             new MemoryLimits(0),
             /* copyBytesPerSecond= */ 1 << 30,
-            1 << 30,
-            2L << 30,
+            () -> LogLimits.createFixed(1 << 30, 2L << 30),
             unused,
             unused,
             0,

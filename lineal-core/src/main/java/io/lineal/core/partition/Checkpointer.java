@@ -193,7 +193,7 @@ public final class Checkpointer {
    * pauses once that much awaits a checkpoint.
    */
   private double computeLogShareSince(Checkpoint checkpoint) {
-    double retentionBytes = (double) runtime.settings().retentionBytes();
+    double retentionBytes = (double) runtime.settings().getLogLimits().checkpointBytes();
     long copiedBytes = state.getCopies().getByteCount() - checkpoint.copiedBytes;
     long loggedBytes = state.getProgress().loggedBytes() - checkpoint.progress.loggedBytes();
     long appliedBytes = state.getAppliedBytes() - checkpoint.appliedBytes;
@@ -201,7 +201,7 @@ public final class Checkpointer {
     double busiestSiteBytes = 1.5 * (appliedBytes - copiedBytes) / Math.max(siteCount, 2);
     return Math.max(
         Math.max((double) (loggedBytes - copiedBytes), busiestSiteBytes) / retentionBytes,
-        loggedBytes / (0.75 * runtime.settings().getExtendedRetentionBytes()));
+        loggedBytes / (0.75 * runtime.settings().getLogLimits().extendedCheckpointBytes()));
   }
 
   private void startCheckpoint(long durationNanos) {

@@ -28,7 +28,8 @@ public final class SteadyPolicy {
     this.ticks = runtime.ticks();
     this.state = state;
     ReplicaSettings settings = runtime.settings();
-    long limitBytes = Math.min(settings.memoryLimits().totalBytes(), settings.retentionBytes());
+    long limitBytes =
+        Math.min(settings.memoryLimits().totalBytes(), settings.getLogLimits().checkpointBytes());
     this.bytesPerTick = Math.clamp(limitBytes / 32, 1, MAX_BYTES_PER_TICK);
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.LogLimits;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LogSearch;
@@ -60,7 +61,7 @@ final class BacklogLimit {
    * @param storedBytes the size of the whole log
    */
   void tick(long importedSequence, int siteCount, long storedBytes) {
-    limitBytes = log.getCapacityBytes() / siteCount;
+    limitBytes = computeLimitBytes(siteCount);
     if (runtime.hasReached(markNanos + MARK_INTERVAL_NANOS)) {
       markNanos = runtime.getNanos();
       olderMarkSequence = newerMarkSequence;
@@ -77,6 +78,15 @@ final class BacklogLimit {
         && runtime.hasReached(searchNanos + SEARCH_INTERVAL_NANOS)) {
       findStart(importedSequence);
     }
+  }
+
+  /** A log may borrow disk space only if the disks hold a full pool of logs for each site. */
+  private long computeLimitBytes(int siteCount) {
+    long shareBytes = log.getCapacityBytes() / siteCount;
+    LogLimits limits = runtime.settings().getLogLimits();
+    return shareBytes < limits.equalMaxBytes()
+        ? shareBytes
+        : Math.max(shareBytes, limits.maxBytes());
   }
 
   private void findStart(long importedSequence) {

@@ -15,11 +15,6 @@ import java.time.Duration;
  * @param minOffset the lowest offset that is kept, counting each entry's overhead
  */
 record FeedRetention(long minCreatedMillis, long currentMillis, long minOffset) {
-  /**
-   * Feeds get this fraction of the retention. Checkpoints keep about as much of a busy log anyway,
-   * so feeds add nothing to its peak size.
-   */
-  private static final int RETENTION_DIVISOR = 3;
 
   /** Bounds the entry count, on which the memory and the recovery of a queue node depend. */
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
@@ -43,7 +38,7 @@ record FeedRetention(long minCreatedMillis, long currentMillis, long minOffset) 
         minCreatedMillis,
         minCreatedMillis + settings.feedRetention().toMillis(),
         computeOffset(progress.position(), progress.loggedBytes())
-            - settings.retentionBytes() / RETENTION_DIVISOR);
+            - settings.getLogLimits().feedBytes());
   }
 
   boolean includes(long position, LogEntry entry) {

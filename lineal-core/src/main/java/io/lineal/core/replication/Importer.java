@@ -233,7 +233,9 @@ final class Importer {
     long uncheckpointedBytes =
         replica.state().getProgress().loggedBytes() - replica.getCheckpoint().loggedBytes();
     return uncheckpointedBytes
-        > Math.max(runtime.settings().getExtendedRetentionBytes(), MIN_UNCHECKPOINTED_LIMIT_BYTES);
+        > Math.max(
+            runtime.settings().getLogLimits().extendedCheckpointBytes(),
+            MIN_UNCHECKPOINTED_LIMIT_BYTES);
   }
 
   void tick() {

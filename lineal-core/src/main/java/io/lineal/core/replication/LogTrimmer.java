@@ -1,6 +1,6 @@
 package io.lineal.core.replication;
 
-import io.lineal.core.ReplicaSettings;
+import io.lineal.core.LogLimits;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
@@ -111,7 +111,7 @@ final class LogTrimmer {
    * at that of the backlog.
    */
   boolean isFull() {
-    return getLogBytes() >= runtime.settings().maxLogBytes()
+    return getLogBytes() >= runtime.settings().getLogLimits().maxBytes()
         || isSpaceLow()
         || backlogLimit.isReached(/* headerBytes= */ 0);
   }
@@ -121,8 +121,8 @@ final class LogTrimmer {
   }
 
   private long getNearlyFullBytes() {
-    ReplicaSettings settings = runtime.settings();
-    return (settings.getExtendedRetentionBytes() + settings.maxLogBytes()) / 2;
+    LogLimits limits = runtime.settings().getLogLimits();
+    return (limits.extendedRetentionBytes() + limits.maxBytes()) / 2;
   }
 
   /** Returns the size of the entries up to {@code position}, with their headers. */
@@ -138,7 +138,7 @@ final class LogTrimmer {
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
     long ownSequence = replica.getCheckpoint().cursor().get(runtime.getSite());
-    return (getLogBytes() > runtime.settings().getExtendedRetentionBytes()
+    return (getLogBytes() > runtime.settings().getLogLimits().extendedRetentionBytes()
             || computeStoredBytes() > getNearlyFullBytes()
             || isSpaceLow())
         && searchedBounds.requiredSequence() < ownSequence;
@@ -154,7 +154,7 @@ final class LogTrimmer {
         Math.min(importedSequence, commitLog.getAppended().get(runtime.getSite())));
     backlogLimit.tick(importedSequence, sites.size() + 1, computeStoredBytes());
     commitLog.setLogFull(
-        computeStoredBytes() >= runtime.settings().maxLogBytes()
+        computeStoredBytes() >= runtime.settings().getLogLimits().maxBytes()
             || isSpaceLow()
             || backlogLimit.isReached(commitLog.getEntryOverheadBytes()));
     long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
@@ -165,7 +165,7 @@ final class LogTrimmer {
     // Only changes make a checkpoint due, so a log of barriers would wait for the periodic one.
     if (computeStoredBytes() > getNearlyFullBytes()
         && computeOffset(replica.state().getPosition() - replica.getCheckpoint().position(), 0)
-            > runtime.settings().maxLogBytes() / 2) {
+            > runtime.settings().getLogLimits().maxBytes() / 2) {
       replica.requestCheckpoint();
     }
     if (isSpaceLow()
@@ -205,8 +205,8 @@ final class LogTrimmer {
     boolean anyCatchingUp = awaitsStandby || sites.stream().anyMatch(this::isCatchingUp);
     long retentionBytes =
         anyCatchingUp
-            ? runtime.settings().getExtendedRetentionBytes()
-            : runtime.settings().retentionBytes();
+            ? runtime.settings().getLogLimits().extendedRetentionBytes()
+            : runtime.settings().getLogLimits().retentionBytes();
     if (isSpaceLow()) {
       return new Bounds(
           requiredPosition,

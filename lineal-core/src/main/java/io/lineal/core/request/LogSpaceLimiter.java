@@ -36,7 +36,7 @@ final class LogSpaceLimiter {
   void tick(long logBytes) {
     long elapsedNanos = Math.min(runtime.getNanos() - tickNanos, MAX_TICK_NANOS);
     tickNanos = runtime.getNanos();
-    long maxBytes = runtime.settings().maxLogBytes();
+    long maxBytes = runtime.settings().getLogLimits().maxBytes();
     long freeBytes = maxBytes - logBytes;
     if (freeBytes <= 0 || freeBytes > maxBytes / 2) {
       allowanceBytes = Long.MAX_VALUE;

@@ -2,6 +2,7 @@ package io.lineal.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.LogLimits;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
@@ -170,8 +171,7 @@ class SiteContactsTest {
         0,
         new MemoryLimits(0),
         0,
-        0,
-        0,
+        () -> LogLimits.createFixed(0, 0),
         unused,
         unused,
         0,

@@ -3,6 +3,7 @@ package io.lineal.core.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.LogLimits;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.Change;
@@ -188,8 +189,7 @@ class RecordsDerivationTest {
         /* historyBytes= */ byteCount,
         new MemoryLimits(byteCount),
         /* copyBytesPerSecond= */ byteCount,
-        /* retentionBytes= */ byteCount,
-        /* maxLogBytes= */ byteCount,
+        () -> LogLimits.createFixed(byteCount, byteCount),
         /* feedRetention= */ duration,
         /* tombstoneRetention= */ duration,
         /* versionBase= */ 0,

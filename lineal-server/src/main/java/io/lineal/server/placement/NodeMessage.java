@@ -1,6 +1,7 @@
 package io.lineal.server.placement;
 
 import io.lineal.config.SitePlacement;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.queue.LogPositions;
@@ -16,7 +17,12 @@ import java.util.List;
  * A message between storage nodes that concerns no single partition: {@code version:1 type:1 body}.
  */
 public sealed interface NodeMessage {
+  /** Both format levels send it. Version 4 only adds {@link LogUsages}. */
   int VERSION = 3;
+
+  static int getVersion(FormatLevel level) {
+    return level.select(VERSION, 4);
+  }
 
   /**
    * The sender's replicas, sent to every node of its site.
@@ -38,6 +44,11 @@ public sealed interface NodeMessage {
 
   /** What the sender knows to be committed, sent to every other node of its site. */
   record CommittedPositions(LogPositions positions) implements NodeMessage {}
+
+  /**
+   * The logs that the sender leads, sent to its site's other nodes at {@code FormatLevel.CURRENT}.
+   */
+  record LogUsages(List<LogUsage> usages) implements NodeMessage {}
 
   default PeerFrame toFrame() {
     try {
@@ -77,6 +88,10 @@ public sealed interface NodeMessage {
         output.writeByte(3);
         queue.nodes().write(output);
       }
+      case LogUsages logs -> {
+        output.writeByte(5);
+        MetadataEncoding.writeList(output, logs.usages(), LogUsage::write);
+      }
       case CommittedPositions committed -> {
         output.writeByte(4);
         LogPositions.write(output, committed.positions());
@@ -98,6 +113,7 @@ public sealed interface NodeMessage {
               PlacementFormat.SITE.decoder().read(input), SiteRank.valueOf(input.readUTF()));
       case 3 -> new QueueNodes(QueueNodeList.read(input));
       case 4 -> new CommittedPositions(LogPositions.read(input));
+      case 5 -> new LogUsages(MetadataEncoding.readList(input, LogUsage::read));
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

@@ -7,8 +7,10 @@ import io.lineal.config.Placement;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.SiteNames;
 import io.lineal.queue.QueueClient;
+import io.lineal.queue.QueueMembership;
 import io.lineal.queue.QueueNodeList;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +58,9 @@ public final class PlacementService {
   private final PositionExchange positionExchange;
   private final LocalReplicas replicas;
   private final QueueClient queue;
+  private final LogSpacePool logSpace;
+  private final Supplier<FormatLevel> formatLevel;
+  private final int shardCount;
   private final SharedValue<Placement> stored;
   private @Nullable Placement published;
   private long roundCount;
@@ -77,7 +83,13 @@ public final class PlacementService {
       SiteMonitor monitor,
       PeerNetwork network,
       QueueClient queue,
-      LocalReplicas replicas) {
+      LocalReplicas replicas,
+      LogSpacePool logSpace,
+      Supplier<FormatLevel> formatLevel,
+      int shardCount) {
+    this.logSpace = logSpace;
+    this.formatLevel = formatLevel;
+    this.shardCount = shardCount;
     this.config = config;
     this.self = self;
     this.controlShard = controlShard;
@@ -158,8 +170,11 @@ public final class PlacementService {
   }
 
   private void sendPositions() {
-    NodeMessage message = new NodeMessage.CommittedPositions(queue.getCommittedPositions());
-    listOtherMembers().forEach(node -> monitor.sendMessage(node, message));
+    sendToOtherMembers(new NodeMessage.CommittedPositions(queue.getCommittedPositions()));
+  }
+
+  private void sendToOtherMembers(NodeMessage message) {
+    controlShard.dispatch(() -> monitor.sendMessage(listOtherMembers(), message));
   }
 
   /** Returns none until the placement lists this node, whose ID may be that of another one. */
@@ -179,6 +194,7 @@ public final class PlacementService {
           report.loads().stream()
               .filter(load -> load.partition() < config.partitionCount())
               .forEach(loadMeter::addSample);
+      case NodeMessage.LogUsages logs -> logs.usages().forEach(logSpace::addUsage);
       case NodeMessage.RemotePlacement remote -> exchange.handleMessage(node, remote);
       case NodeMessage.QueueNodes(QueueNodeList nodes) -> queue.offerNodes(nodes);
       case NodeMessage.CommittedPositions committed ->
@@ -244,7 +260,8 @@ public final class PlacementService {
 
   private void runRound() throws IOException, InterruptedException {
     applyPlacement(monitor.getView());
-    QueueNodeList queueNodes = QueueNodeList.of(queue.refreshMembership());
+    QueueMembership membership = queue.refreshMembership();
+    QueueNodeList queueNodes = QueueNodeList.of(membership);
     Placement placement = claimOwnAddresses(stored.refresh());
     if (!mergeReceived(placement).equals(placement)) {
       placement = stored.update(this::mergeReceived);
@@ -256,6 +273,9 @@ public final class PlacementService {
       List<ReplicaReport> reports = collectReports();
       registerNextSite(placement, reports);
       reportLoads(coordinator, reports);
+      if (formatLevel.get() == FormatLevel.CURRENT) {
+        shareLogSpace(reports, membership);
+      }
       if (coordinator == self.id()) {
         sendQueueNodes(view, queueNodes);
       }
@@ -347,6 +367,14 @@ public final class PlacementService {
       loadMeter.clearAverages();
       sendMessage(coordinator, new NodeMessage.Loads(loads));
     }
+  }
+
+  private void shareLogSpace(List<ReplicaReport> reports, QueueMembership membership) {
+    List<LogUsage> usages =
+        logSpace.measureUsage(reports.stream().map(ReplicaReport::status).toList());
+    usages.forEach(logSpace::addUsage);
+    sendToOtherMembers(new NodeMessage.LogUsages(usages));
+    logSpace.updateLimits(membership::getGroup, Math.max(reports.size() / shardCount, 1));
   }
 
   @SuppressWarnings("ReferenceEquality") // A view is replaced only after a change.

@@ -188,6 +188,12 @@ public final class SiteMonitor {
     refreshView();
   }
 
+  /** Encodes {@code message} once. */
+  void sendMessage(List<Integer> nodes, NodeMessage message) {
+    PeerFrame frame = message.toFrame();
+    nodes.forEach(node -> links.send(node, Transport.Lane.CONTROL, frame));
+  }
+
   void sendMessage(int node, NodeMessage message) {
     links.send(node, Transport.Lane.CONTROL, message.toFrame());
   }

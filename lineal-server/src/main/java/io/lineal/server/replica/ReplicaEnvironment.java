@@ -21,6 +21,7 @@ import io.lineal.queue.LogProvider;
 import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
+import io.lineal.server.placement.LogSpacePool;
 import io.lineal.server.placement.ReplicaState;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.store.PartitionStore;
@@ -53,6 +54,7 @@ public record ReplicaEnvironment(
     StoreEngine stores,
     List<DiskReader> diskReaders,
     LogProvider queue,
+    LogSpacePool logSpace,
     BooleanSupplier isWarm,
     ReplicaLatencies latencies,
     RequestDiagnostics diagnostics,
@@ -119,8 +121,7 @@ public record ReplicaEnvironment(
         settings.historyBytes() / localReplicaCount,
         new MemoryLimits(memoryBytes / localReplicaCount, memoryBytes / shards.size()),
         settings.copyBytesPerSecond() / Math.ceilDiv(localReplicaCount, config.replicaCount()),
-        settings.retentionBytes() / config.partitionCount(),
-        settings.maxLogBytes() / config.partitionCount(),
+        () -> logSpace.getLimits(partition),
         settings.feedRetention(),
         // G9: a purge refuses older feed positions.
         Collections.max(List.of(settings.tombstoneRetention(), settings.feedRetention())),
