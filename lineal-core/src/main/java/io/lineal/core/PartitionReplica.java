@@ -262,6 +262,8 @@ public final class PartitionReplica implements Replica {
       copyReceiver.handlePage(page);
     } else if (message instanceof Message.LoadRequest request) {
       handleLoadRequest(node, request);
+    } else if (message instanceof Message.HotKeys hotKeys) {
+      partition.store().cacheHotKeys(hotKeys.keys());
     } else if (message instanceof Message.RepairRequest request) {
       partition.repairer().handleRequest(node, request);
     } else if (message instanceof Message.RepairReply reply) {

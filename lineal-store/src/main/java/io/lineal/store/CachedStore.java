@@ -64,6 +64,8 @@ final class CachedStore implements PartitionStore {
   private final Evictor evictor;
   private final Loader loader;
   private final Warmer warmer;
+  private final HitSampler hitSampler;
+  private final HotKeyLoader hotKeyLoader;
   private final FileScanner fileScanner;
   private final MemoryLoan loan;
   private final long minCacheBytes;
@@ -111,6 +113,8 @@ final class CachedStore implements PartitionStore {
     evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
     updater = new RecordUpdater(cache, buffer, evictor);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
+    hitSampler = new HitSampler(cache);
+    hotKeyLoader = new HotKeyLoader(cache, loader, tasks);
   }
 
   void start() {
@@ -130,6 +134,7 @@ final class CachedStore implements PartitionStore {
     }
     lookupCount++;
     cache.countReference(cell);
+    hitSampler.countHit(cell);
     return cell;
   }
 
@@ -287,6 +292,24 @@ final class CachedStore implements PartitionStore {
   public void load(Key key, Runnable onCached) {
     checkKey(key);
     loader.load(key, onCached);
+  }
+
+  @Override
+  public List<Key> takeHitSample(int hitsPerKey) {
+    return hitSampler.takeSample(hitsPerKey);
+  }
+
+  @Override
+  public void cacheHotKeys(List<Key> keys) {
+    checkOpen();
+    if (!isFullyCached()) {
+      hotKeyLoader.replaceKeys(keys);
+    }
+  }
+
+  @Override
+  public boolean isWarming() {
+    return warmer.isRunning();
   }
 
   @Override

@@ -14,6 +14,9 @@ final class MemoryLoan {
   private static final int STEPS_PER_SHARE = 1024;
   private static final int MAX_OFFERED_STEP_COUNT = 8;
 
+  /** A promoted standby misses often until it has its memory back, which then takes 1.5 s. */
+  private static final int REPAID_STEP_COUNT = 4;
+
   /** What has been lent and not borrowed. It is negative while a lender waits for repayment. */
   private final AtomicLong offeredBytes;
 
@@ -40,9 +43,11 @@ final class MemoryLoan {
     long offer = offeredBytes.get();
     long minBorrowedBytes = leading ? 0 : (long) (-MAX_LENT_FRACTION * shareBytes);
     if (borrowedBytes < minBorrowedBytes) {
-      borrowBytes(offer > -maxOffer ? Math.min(stepBytes, minBorrowedBytes - borrowedBytes) : 0);
+      long claimBytes = Math.min(REPAID_STEP_COUNT * stepBytes, minBorrowedBytes - borrowedBytes);
+      borrowBytes(Math.clamp(offer + maxOffer, 0, claimBytes));
     } else if (offer < (leading ? 0 : maxOffer)) {
-      borrowBytes(-Math.min(stepBytes, borrowedBytes - minBorrowedBytes));
+      long repaidBytes = Math.clamp(-offer, stepBytes, REPAID_STEP_COUNT * stepBytes);
+      borrowBytes(-Math.min(repaidBytes, borrowedBytes - minBorrowedBytes));
     } else if (leading && isCacheFull) {
       borrowBytes(Math.min(stepBytes, offer));
     }

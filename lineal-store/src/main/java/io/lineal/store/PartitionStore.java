@@ -11,6 +11,9 @@ public interface PartitionStore extends RecordStore, AutoCloseable {
 
   StoreStatistics getStatistics();
 
+  /** Returns true while the store fills its cache from the disk, as after a restart. */
+  boolean isWarming();
+
   /** Starts to read every record once. The caller closes the result. */
   RecordPass startPass(int firstSlot);
 

@@ -389,6 +389,9 @@ public sealed interface Message {
   record AuditPage(long requestId, @Nullable ScanPosition next, List<DigestReply> digests)
       implements Message {}
 
+  /** Leader to standby: a sample of its cache hits. It only affects what the standby caches. */
+  record HotKeys(List<Key> keys) implements Message {}
+
   /** Asks any replica for its record of {@code key}, which is damaged or disputed at the sender. */
   record RepairRequest(Key key) implements Message {}
 

@@ -84,6 +84,7 @@ public final class MessageCodec {
   private static final int DIGEST_REPLY = 33;
   private static final int AUDIT_REQUEST = 34;
   private static final int AUDIT_PAGE = 35;
+  private static final int HOT_KEYS = 36;
   private static final int MEMBERSHIP_REQUEST = 40;
   private static final int MEMBERSHIP_REPLY = 41;
   private static final int PREFIX_REQUEST = 50;
@@ -225,6 +226,10 @@ public final class MessageCodec {
       }
       case Message.LoadReply reply ->
           reply.result().write(output.putByte(LOAD_REPLY).putLong(reply.requestId()));
+      case Message.HotKeys hotKeys -> {
+        output.putByte(HOT_KEYS).putInt(hotKeys.keys().size());
+        hotKeys.keys().forEach(key -> output.putSized(key.getBytes()));
+      }
       case RepairRequest request ->
           output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
       case RepairReply reply ->
@@ -328,6 +333,11 @@ public final class MessageCodec {
           new Message.LoadRequest(
               input.getLong(), readBoolean(input), LoadBatch.parse(readSized(input)));
       case LOAD_REPLY -> new Message.LoadReply(input.getLong(), LoadResult.read(input));
+      case HOT_KEYS ->
+          new Message.HotKeys(
+              Stream.generate(() -> Key.wrap(readSized(input)))
+                  .limit(Formats.readCount(input))
+                  .toList());
       case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
       case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());

@@ -144,6 +144,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         }
         page.digests().forEach(this::checkMessage);
       }
+      case Message.HotKeys hotKeys -> hotKeys.keys().forEach(key -> checkSlot(key.getSlot()));
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
           checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);

@@ -49,6 +49,16 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public final List<Key> takeHitSample(int hitsPerKey) {
+    return base.takeHitSample(hitsPerKey);
+  }
+
+  @Override
+  public final void cacheHotKeys(List<Key> keys) {
+    base.cacheHotKeys(keys);
+  }
+
+  @Override
   public final void prefetch(List<Key> keys) {
     base.prefetch(keys);
   }

@@ -22,6 +22,7 @@ final class HandoverPolicy {
   private final Standbys standbys;
   private final long recoveredPosition;
   private long balancedNanos;
+  private boolean handoverPlanned;
 
   HandoverPolicy(
       ReplicaView replica, ReplicaHealth health, Standbys standbys, long recoveredPosition) {
@@ -31,6 +32,11 @@ final class HandoverPolicy {
     this.standbys = standbys;
     this.recoveredPosition = recoveredPosition;
     this.balancedNanos = runtime.getNanos();
+  }
+
+  /** Returns true while a preferred standby only waits for the delay, or to catch up. */
+  boolean isHandoverPlanned() {
+    return handoverPlanned;
   }
 
   /** Returns the standby that should lead now, or null. Runs once per tick. */
@@ -47,9 +53,11 @@ final class HandoverPolicy {
     }
     Integer candidate =
         standbys.findSuccessor(feed -> isEligible(feed, missingCount) && !feed.isOnProbation());
-    if (candidate == null
-        || health.isImpaired()
-        || !runtime.isPreferred(candidate, runtime.settings().node())) {
+    handoverPlanned =
+        candidate != null
+            && !health.isImpaired()
+            && runtime.isPreferred(candidate, runtime.settings().node());
+    if (!handoverPlanned) {
       balancedNanos = runtime.getNanos();
     }
     return runtime.hasReached(balancedNanos + DELAY_NANOS)

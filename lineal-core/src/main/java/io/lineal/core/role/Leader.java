@@ -38,6 +38,7 @@ public final class Leader implements Role, Appender.Listener {
   private final Router router;
   private final SiteLifecycle siteLifecycle;
   private final HandoverPolicy handoverPolicy;
+  private final HotKeyFeed hotKeyFeed;
   private final EvacuationPolicy evacuationPolicy;
   private final TailHeartbeat tailHeartbeat;
   private final FeedSource feedSource;
@@ -89,6 +90,7 @@ public final class Leader implements Role, Appender.Listener {
             router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
+    this.hotKeyFeed = new HotKeyFeed(partition, standbys);
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);
     this.tailHeartbeat = new TailHeartbeat(partition, context.health(), appender, standbys);
     this.loadRelay =
@@ -161,6 +163,7 @@ public final class Leader implements Role, Appender.Listener {
       replication.requestStatuses();
     }
     rebalanceLeadership();
+    hotKeyFeed.tick(handoverPolicy.isHandoverPlanned());
     if (phase == LeaderPhase.ACTIVE && writer.needsNewEpoch()) {
       startHandoverTo(runtime.settings().node());
     }

@@ -33,6 +33,17 @@ public interface RecordReader {
    */
   List<Key> findExpiredKeys(long nowMillis, IntPredicate masterSites, int maxCount);
 
+  /**
+   * Returns a bounded sample of the keys that were found in the cache since the last call. The next
+   * sample has the key of every {@code hitsPerKey}-th hit.
+   */
+  default List<Key> takeHitSample(int hitsPerKey) {
+    return List.of();
+  }
+
+  /** Hints that another replica has sampled these keys, so that their records are worth caching. */
+  default void cacheHotKeys(List<Key> keys) {}
+
   /** Returns true if a scan needs no disk read. */
   boolean isFullyCached();
 

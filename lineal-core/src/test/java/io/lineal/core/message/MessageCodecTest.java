@@ -85,6 +85,7 @@ class MessageCodecTest {
   private List<Message> createVersion6Messages() {
     return List.of(
         new Message.Commit(drawLong(), drawLong()),
+        new Message.HotKeys(List.of(Key.of("key" + drawLong()), Key.of("other"))),
         new Message.StatusRequest(drawSite()),
         new Message.ShardHeartbeat(
             random.nextBoolean(), BitSet.valueOf(new long[] {drawLong(), drawLong()})),

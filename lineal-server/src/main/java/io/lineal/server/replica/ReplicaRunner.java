@@ -120,7 +120,7 @@ public final class ReplicaRunner {
         transport,
         log,
         store,
-        environment.isWarm(),
+        () -> environment.isWarm().getAsBoolean() && !store.isWarming(),
         environment.diagnostics().getSlowRequests()::addRequest);
   }
 

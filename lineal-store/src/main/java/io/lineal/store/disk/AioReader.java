@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.store.memory.NativeMemory;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AioReader implements DiskReader, AutoCloseable {
   /** Two nodes on a disk should stay within its queue, which often has 256 entries. */
-  private static final int NODE_TAG_COUNT = 96;
+  private static final int NODE_READ_LIMIT = 96;
 
-  private static final int MIN_LOOP_TAG_COUNT = 24;
+  private static final int MIN_LOOP_READ_LIMIT = 24;
+  private static final int MAX_LOOP_READ_LIMIT = 128;
 
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
   /** Each tag has a buffer for a typical record, which saves that read an allocation. */
   private static final int TAG_BUFFER_BYTES = 2 * StoreFile.BLOCK_BYTES;
 
-  /** The limit on reads in flight. */
-  private final int tagCount;
-
+  private final int baseReadLimit;
+  private final BitSet usedTags = new BitSet(MAX_LOOP_READ_LIMIT);
   private final AioContext context;
   private final long tagBuffers;
   private final Queue<Request> waitingRequests = new ArrayDeque<>();
@@ -41,7 +42,10 @@ public final class AioReader implements DiskReader, AutoCloseable {
   private final DiskReader blockingReader;
   private byte[] resultBytes = new byte[StoreFile.BLOCK_BYTES];
   private long readCount;
-  private long usedTags;
+
+  /** The limit on reads in flight, which include those that have ended and are not collected. */
+  private int readLimit;
+
   private int bytesInFlight;
   private boolean submitScheduled;
 
@@ -56,7 +60,9 @@ public final class AioReader implements DiskReader, AutoCloseable {
    * @param loopCount the number of readers that share the disk in this process
    */
   public AioReader(Executor owner, Executor blockingThreads, int loopCount) throws IOException {
-    tagCount = Math.clamp(NODE_TAG_COUNT / loopCount, MIN_LOOP_TAG_COUNT, Long.SIZE);
+    int tagCount = MAX_LOOP_READ_LIMIT;
+    baseReadLimit = Math.clamp(NODE_READ_LIMIT / loopCount, MIN_LOOP_READ_LIMIT, tagCount / 2);
+    readLimit = baseReadLimit;
     context = new AioContext(tagCount);
     tagBuffers =
         NativeMemory.allocateAligned(StoreFile.BLOCK_BYTES, (long) tagCount * TAG_BUFFER_BYTES);
@@ -83,7 +89,30 @@ public final class AioReader implements DiskReader, AutoCloseable {
   }
 
   public void handleCompletions() {
+    boolean wasLimited = isLimited();
+    collectResults();
+    if (wasLimited) {
+      submitWaitingRequests(); // The disk then works during the rest of the loop's pass.
+    }
+  }
+
+  /**
+   * Raises the limit if the disk finishes nearly all reads between two collections, because the
+   * loop's long passes, not the disk, then limit their rate.
+   */
+  private void collectResults() {
+    boolean wasLimited = isLimited();
     context.collectResults(resultHandler);
+    int unfinishedCount = usedTags.cardinality();
+    if (wasLimited && unfinishedCount <= baseReadLimit / 4) {
+      readLimit = Math.min(readLimit + baseReadLimit / 2, MAX_LOOP_READ_LIMIT);
+    } else if (unfinishedCount > baseReadLimit || waitingRequests.isEmpty()) {
+      readLimit = Math.max(readLimit - baseReadLimit / 8, baseReadLimit);
+    }
+  }
+
+  private boolean isLimited() {
+    return !waitingRequests.isEmpty() && usedTags.cardinality() >= readLimit;
   }
 
   /** Blocks until the reads in flight have ended. The owner thread must have stopped. */
@@ -100,31 +129,38 @@ public final class AioReader implements DiskReader, AutoCloseable {
 
   private boolean canSubmit() {
     return !waitingRequests.isEmpty()
-        && Long.bitCount(usedTags) < tagCount
+        && usedTags.cardinality() < readLimit
         && bytesInFlight < MAX_BYTES_IN_FLIGHT;
   }
 
   private void scheduleSubmit() {
-    if (!submitScheduled && canSubmit()) {
+    if (!submitScheduled && !waitingRequests.isEmpty()) {
       submitScheduled = true;
       owner.execute(submitTask);
     }
   }
 
   private void submitRequests() {
+    if (isLimited()) {
+      collectResults();
+    }
     submitScheduled = false;
+    submitWaitingRequests();
+  }
+
+  private void submitWaitingRequests() {
     while (canSubmit()) {
       Request request = waitingRequests.remove();
-      int tag = Long.numberOfTrailingZeros(~usedTags);
+      int tag = usedTags.nextClearBit(0);
       long tagBuffer = tagBuffers + (long) tag * TAG_BUFFER_BYTES;
       AlignedRead read =
           request.file().alignRead(request.offset(), request.length(), tagBuffer, TAG_BUFFER_BYTES);
-      usedTags |= 1L << tag;
+      usedTags.set(tag);
       bytesInFlight += request.length();
       submissions[tag] = new Submission(request, read);
       context.prepareRead(tag, request.file().getDescriptor(), read);
     }
-    if (waitingRequests.size() >= tagCount) {
+    if (waitingRequests.size() >= baseReadLimit) {
       burstDetector.recordQueueing(System.nanoTime());
     }
     context.submitReads(resultHandler);
@@ -164,7 +200,7 @@ public final class AioReader implements DiskReader, AutoCloseable {
 
   private void releaseTag(int tag, Request request) {
     bytesInFlight -= request.length();
-    usedTags &= ~(1L << tag);
+    usedTags.clear(tag);
     scheduleSubmit();
   }
 }

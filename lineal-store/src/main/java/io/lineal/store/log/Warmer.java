@@ -32,6 +32,10 @@ public final class Warmer implements SegmentWalk.Visitor {
     }
   }
 
+  public boolean isRunning() {
+    return running;
+  }
+
   @Override
   public boolean isReady() {
     return true;
