@@ -5,6 +5,7 @@ import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.security.Identity;
+import io.lineal.security.Quota;
 import io.lineal.security.Right;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.Tokens;
@@ -36,6 +37,9 @@ final class IdentityCommand {
       @Nullable String defaultReadLevel,
       String requiredReadLevel,
       @Nullable Integer defaultSites,
+      @Nullable Integer maxReadsPerSecond,
+      @Nullable Integer maxWritesPerSecond,
+      String priority,
       @Nullable String expires) {}
 
   static final class Grant {
@@ -82,6 +86,24 @@ final class IdentityCommand {
     private @Nullable String defaultSites;
 
     @Option(
+        names = "--max-reads-per-second",
+        paramLabel = "RATE",
+        description = "The records that it may read at each storage node. Default: no limit.")
+    private @Nullable String maxReadRate;
+
+    @Option(
+        names = "--max-writes-per-second",
+        paramLabel = "RATE",
+        description = "The writes that it may send to each storage node. Default: no limit.")
+    private @Nullable String maxWriteRate;
+
+    @Option(
+        names = "--priority",
+        paramLabel = "PRIORITY",
+        description = "Its share of a busy node: low, normal or high. Default: normal.")
+    private String priority = Quota.Priority.NORMAL.toString();
+
+    @Option(
         names = "--valid-for",
         paramLabel = "DURATION",
         description = "When the token expires, such as 720h. Default: never.")
@@ -100,8 +122,14 @@ final class IdentityCommand {
               defaultSites == null
                   ? WriteRequest.DEFAULT_SITE_COUNT
                   : ConsistencyRules.parseSiteCount(defaultSites)),
+          new Quota(
+              parseRate(maxReadRate), parseRate(maxWriteRate), Quota.Priority.parse(priority)),
           Tokens.computeHash(token),
           validity == null ? null : Instant.now().plus(validity));
+    }
+
+    private static int parseRate(@Nullable String text) {
+      return text == null ? Quota.UNLIMITED : Quota.parseRate(text);
     }
   }
 
@@ -158,7 +186,7 @@ final class IdentityCommand {
                 : ClientCommand.escapeText("key prefixes " + entry.keyPrefixes() + "  "),
             ClientCommand.escapeText(entry.excludedFields().toString()),
             Objects.requireNonNullElse(entry.expires(), "never"),
-            formatConsistency(entry));
+            formatConsistency(entry) + formatQuota(entry));
       }
     }
     out.flush();
@@ -176,7 +204,16 @@ final class IdentityCommand {
         + (entry.defaultSites() == null ? "" : "  default sites " + entry.defaultSites());
   }
 
+  private static String formatQuota(Entry entry) {
+    return (entry.maxReadsPerSecond() == null ? "" : "  max reads/s " + entry.maxReadsPerSecond())
+        + (entry.maxWritesPerSecond() == null ? "" : "  max writes/s " + entry.maxWritesPerSecond())
+        + (entry.priority().equals(Quota.Priority.NORMAL.toString())
+            ? ""
+            : "  priority " + entry.priority());
+  }
+
   private static Entry describeIdentity(Identity identity) {
+    Quota quota = identity.quota();
     Instant expiry = identity.expiry();
     ConsistencyRules rules = identity.consistency();
     ReadLevel defaultLevel = rules.defaultReadLevel();
@@ -191,6 +228,9 @@ final class IdentityCommand {
         rules.defaultSiteCount() == WriteRequest.DEFAULT_SITE_COUNT
             ? null
             : rules.defaultSiteCount(),
+        quota.maxReadsPerSecond() == Quota.UNLIMITED ? null : quota.maxReadsPerSecond(),
+        quota.maxWritesPerSecond() == Quota.UNLIMITED ? null : quota.maxWritesPerSecond(),
+        quota.priority().toString(),
         expiry == null ? null : expiry.toString());
   }
 }

@@ -48,11 +48,12 @@ final class SlowRequestsCommand extends DiagnosisCommand<SlowRequestReport> {
             .collect(joining(", "));
     return String.format(
         Locale.ROOT,
-        "  %-24s %7.1f ms (%s)  %s%s%s  %s  %s",
+        "  %-24s %7.1f ms (%s)  %s%s%s%s  %s  %s",
         Instant.ofEpochMilli(request.timeMillis()),
         request.totalMillis(),
         waits,
         request.operation(),
+        request.identity() == null ? "" : " by " + request.identity(),
         request.forwardedFrom() == null ? "" : " from " + request.forwardedFrom(),
         request.forwardedTo() == null ? "" : " to " + request.forwardedTo(),
         request.status(),

@@ -100,6 +100,9 @@ abstract class ClientCall<T> extends GuardedFuture<T> {
 
   static RefusedException createRefusal(Frame frame) {
     ReplyFrame reply = (ReplyFrame) frame;
+    if (reply.status() == Status.OVERLOADED && reply.record().length > 0) {
+      return RefusedException.forRateLimit(new String(reply.record(), UTF_8));
+    }
     boolean hasCause = reply.status() == Status.INVALID || reply.status() == Status.FORBIDDEN;
     return hasCause && reply.record().length > 0
         ? new RefusedException(reply.status(), new String(reply.record(), UTF_8))

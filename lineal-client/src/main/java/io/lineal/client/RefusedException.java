@@ -16,24 +16,35 @@ public final class RefusedException extends LinealException {
 
   private final Status status;
   private final boolean isTransient;
+  private final boolean isRateLimited;
 
   public RefusedException(Status status) {
     this(status, describeStatus(status));
   }
 
   public RefusedException(Status status, String message) {
-    this(status, message, isTransientStatus(status));
+    this(status, message, isTransientStatus(status), /* isRateLimited= */ false);
   }
 
-  private RefusedException(Status status, String message, boolean isTransient) {
+  private RefusedException(
+      Status status, String message, boolean isTransient, boolean isRateLimited) {
     super(message);
     this.status = status;
     this.isTransient = isTransient;
+    this.isRateLimited = isRateLimited;
   }
 
   static RefusedException forClosedClient() {
     return new RefusedException(
-        Status.UNREACHABLE, "the client is closed", /* isTransient= */ false);
+        Status.UNREACHABLE,
+        "the client is closed",
+        /* isTransient= */ false,
+        /* isRateLimited= */ false);
+  }
+
+  public static RefusedException forRateLimit(String message) {
+    return new RefusedException(
+        Status.OVERLOADED, message, /* isTransient= */ true, /* isRateLimited= */ true);
   }
 
   /** {@code siteMask} has a bit for each site ID. */
@@ -58,6 +69,11 @@ public final class RefusedException extends LinealException {
    */
   public boolean isTransient() {
     return isTransient;
+  }
+
+  /** Returns true if the status is {@code OVERLOADED} because the identity exceeds its quota. */
+  public boolean isRateLimited() {
+    return isRateLimited;
   }
 
   private static boolean isTransientStatus(Status status) {

@@ -3,6 +3,7 @@ package io.lineal.frontend;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.security.Identity;
+import io.lineal.security.Quota;
 import io.lineal.security.Right;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.Tokens;
@@ -19,6 +20,12 @@ public final class TestIdentities {
 
   public static void addServiceIdentity(
       SecurityAdmin admin, String token, List<String> excludedFields) throws IOException {
+    addServiceIdentity(admin, token, excludedFields, Quota.DEFAULT);
+  }
+
+  public static void addServiceIdentity(
+      SecurityAdmin admin, String token, List<String> excludedFields, Quota quota)
+      throws IOException {
     admin.createMissingFiles(Duration.ofDays(1));
     admin.addIdentity(
         new Identity(
@@ -28,6 +35,7 @@ public final class TestIdentities {
             excludedFields,
             /* readsLatest= */ false,
             ConsistencyRules.INHERITED,
+            quota,
             Tokens.computeHash(token),
             null));
   }

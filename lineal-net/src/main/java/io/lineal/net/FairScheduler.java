@@ -45,20 +45,22 @@ public final class FairScheduler {
   }
 
   /**
-   * Adds a connection to the group {@code groupName}. {@code turn} works while {@link
-   * Flow#hasTimeLeft}, and returns true if it needs another turn.
+   * Adds a connection to the group {@code groupName}, whose share becomes proportional to {@code
+   * weight}. {@code turn} works while {@link Flow#hasTimeLeft}, and returns true if it needs
+   * another turn.
    */
-  public Flow openFlow(String groupName, BooleanSupplier turn) {
+  public Flow openFlow(String groupName, double weight, BooleanSupplier turn) {
     Group group = groupsByName.computeIfAbsent(groupName, Group::new);
     group.flowCount++;
+    group.weight = weight;
     return new Flow(group, turn);
   }
 
-  /** Returns the name of the group for the clients at {@code address} that have no identity. */
-  public static String getAnonymousGroupName(String protocol, @Nullable SocketAddress address) {
-    return protocol
-        + "@"
-        + (address instanceof InetSocketAddress socket ? socket.getHostString() : "");
+  /** Like {@link #openFlow}, for a client without an identity. Its group is that of its host. */
+  public Flow openAnonymousFlow(
+      String protocol, @Nullable SocketAddress address, BooleanSupplier turn) {
+    String host = address instanceof InetSocketAddress socket ? socket.getHostString() : "";
+    return openFlow(protocol + "@" + host, /* weight= */ 1, turn);
   }
 
   private void schedulePassTask() {
@@ -137,6 +139,7 @@ public final class FairScheduler {
     final String name;
     final RunQueue<Flow> flows = new RunQueue<>();
     int flowCount;
+    double weight;
 
     Group(String name) {
       this.name = name;
@@ -224,7 +227,7 @@ public final class FairScheduler {
         inTurn = false;
         passLeftNanos -= costNanos - earlierCostNanos;
         groups.remove(group); // The turn may have queued another flow of the group.
-        groups.charge(group, costNanos);
+        groups.charge(group, (long) (costNanos / group.weight));
         group.flows.charge(this, costNanos);
         costNanos = 0;
         if (needsTurn && !closed) {

@@ -56,6 +56,14 @@ class FairSchedulerTest {
   }
 
   @Test
+  void sharesFollowTheWeights() {
+    List<Client> high = createFloods("high", SMALL_NANOS, 1);
+    List<Client> normal = createFloods("a", SMALL_NANOS, 5);
+    runPasses(1000);
+    assertThat(sumWork(high)).isCloseTo(4 * sumWork(normal), withinPercentage(2));
+  }
+
+  @Test
   void closedFlowGetsNoTurn() {
     List<Client> clients = createFloods("a", SMALL_NANOS, 3);
     clients.forEach(client -> client.flow.close());
@@ -90,7 +98,7 @@ class FairSchedulerTest {
 
     Client(String groupName, long requestNanos) {
       this.requestNanos = requestNanos;
-      this.flow = scheduler.openFlow(groupName, this::runTurn);
+      this.flow = scheduler.openFlow(groupName, groupName.equals("high") ? 4 : 1, this::runTurn);
     }
 
     void sendRequests(int count) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Key;
@@ -17,6 +18,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,9 @@ public final class AccessPolicy {
   private final List<byte[]> excludedNames;
   private final boolean readsLatest;
   private final ConsistencyRules consistency;
+  private final RateMeter readMeter;
+  private final RateMeter writeMeter;
+  private volatile Quota.Priority priority = Quota.Priority.NORMAL;
   private final AtomicLong bulkAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong bulkRefusalAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong backupAuditNanos = new AtomicLong(System.nanoTime());
@@ -65,6 +70,36 @@ public final class AccessPolicy {
       List<String> excludedFields,
       boolean readsLatest,
       ConsistencyRules consistency) {
+    this(name, rights, keyPrefixes, excludedFields, readsLatest, consistency, null);
+  }
+
+  /** Continues the meters of {@code previous}, the policy that the same identity had before. */
+  AccessPolicy(Identity identity, @Nullable AccessPolicy previous) {
+    this(
+        identity.name(),
+        identity.rights(),
+        identity.keyPrefixes(),
+        identity.excludedFields(),
+        identity.readsLatest(),
+        identity.consistency(),
+        previous);
+    readMeter.setMaxRate(identity.quota().maxReadsPerSecond());
+    writeMeter.setMaxRate(identity.quota().maxWritesPerSecond());
+    priority = identity.quota().priority();
+  }
+
+  private AccessPolicy(
+      String name,
+      Set<Right> rights,
+      List<String> keyPrefixes,
+      List<String> excludedFields,
+      boolean readsLatest,
+      ConsistencyRules consistency,
+      @Nullable AccessPolicy previous) {
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    this.readMeter = previous == null ? new RateMeter(name, "read", nowNanos) : previous.readMeter;
+    this.writeMeter =
+        previous == null ? new RateMeter(name, "write", nowNanos) : previous.writeMeter;
     this.name = name;
     this.rights.addAll(rights);
     this.keyScope = new KeyScope(keyPrefixes);
@@ -75,6 +110,23 @@ public final class AccessPolicy {
 
   public String getName() {
     return name;
+  }
+
+  /** Returns false for a node, and for any client of a cluster without security. */
+  public boolean isServiceIdentity() {
+    return this != UNRESTRICTED && this != ANONYMOUS;
+  }
+
+  public RateMeter getReadMeter() {
+    return readMeter;
+  }
+
+  public RateMeter getWriteMeter() {
+    return writeMeter;
+  }
+
+  public Quota.Priority getPriority() {
+    return priority;
   }
 
   public boolean isReadingLatest() {

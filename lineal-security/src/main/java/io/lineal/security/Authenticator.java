@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,13 @@ public final class Authenticator {
     return () -> getPolicy(hash);
   }
 
+  /** Returns the meters of the identities that have not expired. */
+  public List<RateMeter> listMeters() {
+    return policies.values().stream()
+        .flatMap(policy -> Stream.of(policy.getReadMeter(), policy.getWriteMeter()))
+        .toList();
+  }
+
   private AccessPolicy getPolicy(String hash) {
     AccessPolicy policy = policies.get(hash);
     if (policy == null) {
@@ -68,17 +76,12 @@ public final class Authenticator {
     if (current.equals(identities)) {
       return;
     }
+    Map<String, AccessPolicy> previousByName = new HashMap<>();
+    policies.values().forEach(policy -> previousByName.put(policy.getName(), policy));
     Map<String, AccessPolicy> replacement = new HashMap<>();
     for (Identity identity : current) {
       replacement.put(
-          identity.tokenHash(),
-          new AccessPolicy(
-              identity.name(),
-              identity.rights(),
-              identity.keyPrefixes(),
-              identity.excludedFields(),
-              identity.readsLatest(),
-              identity.consistency()));
+          identity.tokenHash(), new AccessPolicy(identity, previousByName.get(identity.name())));
     }
     identities = current;
     policies = replacement;

@@ -23,6 +23,7 @@ public record Identity(
     List<String> excludedFields,
     boolean readsLatest,
     ConsistencyRules consistency,
+    Quota quota,
     String tokenHash,
     @Nullable Instant expiry) {
 

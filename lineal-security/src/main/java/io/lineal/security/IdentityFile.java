@@ -54,6 +54,7 @@ final class IdentityFile {
         text.append("\nkey_prefixes = ").append(formatArray(identity.keyPrefixes()));
       }
       appendConsistency(text, identity.consistency());
+      appendQuota(text, identity.quota());
       if (identity.expiry() != null) {
         text.append("\nexpires = ").append(quoteText(identity.expiry().toString()));
       }
@@ -73,6 +74,19 @@ final class IdentityFile {
     }
     if (rules.defaultSiteCount() != WriteRequest.DEFAULT_SITE_COUNT) {
       text.append("\ndefault_sites = ").append(rules.defaultSiteCount());
+    }
+  }
+
+  /** Omits the defaults, because release 0.2 stops at an unknown key. */
+  private static void appendQuota(StringBuilder text, Quota quota) {
+    if (quota.maxReadsPerSecond() != Quota.UNLIMITED) {
+      text.append("\nmax_reads_per_second = ").append(quota.maxReadsPerSecond());
+    }
+    if (quota.maxWritesPerSecond() != Quota.UNLIMITED) {
+      text.append("\nmax_writes_per_second = ").append(quota.maxWritesPerSecond());
+    }
+    if (quota.priority() != Quota.Priority.NORMAL) {
+      text.append("\npriority = ").append(quoteText(quota.priority().toString()));
     }
   }
 
@@ -98,6 +112,9 @@ final class IdentityFile {
         "default_read_level",
         "required_read_level",
         "default_sites",
+        "max_reads_per_second",
+        "max_writes_per_second",
+        "priority",
         "token_sha256",
         "expires");
     String name = section.getValue("name", Checks::checkName);
@@ -106,6 +123,11 @@ final class IdentityFile {
     List<String> fields = section.findValues("excluded_fields", text -> text).orElse(List.of());
     boolean readsLatest = section.findValue("reads_latest", Units::parseBoolean).orElse(false);
     ConsistencyRules consistency = readConsistency(section);
+    Quota quota =
+        new Quota(
+            section.findValue("max_reads_per_second", Quota::parseRate).orElse(Quota.UNLIMITED),
+            section.findValue("max_writes_per_second", Quota::parseRate).orElse(Quota.UNLIMITED),
+            section.findValue("priority", Quota.Priority::parse).orElse(Quota.Priority.NORMAL));
     String tokenHash = section.getValue("token_sha256", text -> text.toLowerCase(Locale.ROOT));
     Optional<Instant> expiry = section.findValue("expires", IdentityFile::parseInstant);
     return section.createValidated(
@@ -117,6 +139,7 @@ final class IdentityFile {
                 fields,
                 readsLatest,
                 consistency,
+                quota,
                 tokenHash,
                 expiry.orElse(null)));
   }

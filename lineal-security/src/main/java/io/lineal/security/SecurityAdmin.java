@@ -136,6 +136,7 @@ public final class SecurityAdmin implements Closeable {
             List.of(),
             false,
             ConsistencyRules.INHERITED,
+            Quota.DEFAULT,
             Tokens.computeHash(token),
             null));
     SecurityDirectory.writeSecret(directory.getAdminTokenFile(), token + "\n");

@@ -12,6 +12,7 @@ public record SlowRequestReport(List<Entry> requests) {
    *
    * @param timeMillis when it was answered, on the node's wall clock
    * @param waitMillis the parts of {@code totalMillis}, by cause
+   * @param identity the service identity that sent it, if the replica knows that
    * @param forwardedFrom the client's site, if that is not the node's
    * @param forwardedTo the last site to which the node forwarded the request
    */
@@ -22,6 +23,7 @@ public record SlowRequestReport(List<Entry> requests) {
       String status,
       double totalMillis,
       Map<String, Double> waitMillis,
+      @Nullable String identity,
       @Nullable String forwardedFrom,
       @Nullable String forwardedTo) {}
 }

@@ -8,6 +8,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.security.Identity;
+import io.lineal.security.Quota;
 import io.lineal.security.Right;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.Tokens;
@@ -88,6 +89,7 @@ public final class AccessProbe implements AutoCloseable {
               List.of(AccessCheck.EXCLUDED_FIELD),
               /* readsLatest= */ false,
               ConsistencyRules.INHERITED,
+              Quota.DEFAULT,
               Tokens.computeHash(token),
               /* expiry= */ null));
     }

@@ -68,6 +68,7 @@ final class CallTimer {
         .accept(
             new SlowRequest(
                 call.request,
+                call.getClient(),
                 status,
                 call.clientSite,
                 call.forwarding == null ? call.batchSite : call.forwarding.site,

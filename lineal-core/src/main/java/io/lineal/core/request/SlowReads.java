@@ -29,6 +29,7 @@ final class SlowReads {
           .accept(
               new SlowRequest(
                   request,
+                  responder.getClient(),
                   status,
                   runtime.getSite(),
                   SlowRequest.NO_SITE,

@@ -7,6 +7,7 @@ import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.security.AccessPolicy;
 import io.lineal.status.KeyText;
 import io.lineal.status.SlowRequestReport;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.PriorityQueue;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slow requests of one node's last ten minutes, in memory only. Each period keeps the slowest
@@ -154,10 +156,19 @@ public final class SlowRequestLog {
         formatName(request.status()),
         toMillis(request.totalNanos()),
         waitMillis,
+        findIdentityName(request.client()),
         request.clientSite() == localSite ? null : siteNames.apply(request.clientSite()),
         request.forwardSite() == SlowRequest.NO_SITE
             ? null
             : siteNames.apply(request.forwardSite()));
+  }
+
+  private static @Nullable String findIdentityName(Object client) {
+    Object sender =
+        client instanceof IdentifiedClient identified ? identified.findPolicy() : client;
+    return sender instanceof AccessPolicy policy && policy.isServiceIdentity()
+        ? policy.getName()
+        : null;
   }
 
   private static String formatName(Enum<?> constant) {

@@ -64,6 +64,9 @@ final class Problem extends RuntimeException {
   }
 
   private static Problem fromRefusal(RefusedException refusal, String detail) {
+    if (refusal.isRateLimited()) {
+      return new Problem(HttpResponseStatus.TOO_MANY_REQUESTS, "rate_limited", detail);
+    }
     HttpResponseStatus status =
         switch (refusal.getStatus()) {
           case TOO_LARGE -> REQUEST_ENTITY_TOO_LARGE;

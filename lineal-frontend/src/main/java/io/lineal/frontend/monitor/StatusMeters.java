@@ -3,6 +3,8 @@ package io.lineal.frontend.monitor;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.StoreStatistics;
 import io.lineal.frontend.NodeContext;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.RateMeter;
 import io.lineal.status.NodeStatus;
 import io.lineal.status.QueueNodeStatus;
 import io.lineal.status.ReplicaReport;
@@ -29,6 +31,18 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     status.replicas().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
     node.view().getDiagnostics().getFailureCounts().forEach(this::addFailures);
+    NodeSecurity security = node.security();
+    if (security != null) {
+      security.authenticator().listMeters().forEach(this::addIdentity);
+    }
+  }
+
+  private void addIdentity(RateMeter meter) {
+    Tags tags = Tags.of("identity", meter.getIdentityName(), "kind", meter.getKind());
+    addCounter(
+        "identity.requests", "Reads and writes within the quota", tags, meter.getAdmittedCount());
+    addCounter(
+        "identity.rate.limited", "Requests refused by the quota", tags, meter.getRefusedCount());
   }
 
   private void addFailures(String status, long count) {

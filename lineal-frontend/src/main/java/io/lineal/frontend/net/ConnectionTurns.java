@@ -15,8 +15,8 @@ final class ConnectionTurns {
   private final String protocol;
   private final BooleanSupplier turn;
   private FairScheduler.@Nullable Flow flow;
-  private @Nullable String flowIdentityName;
-  private volatile @Nullable String identityName;
+  private @Nullable AccessPolicy flowIdentity;
+  private volatile @Nullable AccessPolicy identity;
   private boolean running;
   private long turnCount;
 
@@ -29,10 +29,8 @@ final class ConnectionTurns {
 
   /** For any thread. */
   void setIdentity(AccessPolicy policy) {
-    boolean isNamed =
-        !policy.equals(AccessPolicy.UNRESTRICTED) && !policy.equals(AccessPolicy.ANONYMOUS);
-    if (isNamed && !policy.getName().equals(identityName)) {
-      identityName = policy.getName();
+    if (policy.isServiceIdentity() && !policy.equals(identity)) {
+      identity = policy;
     }
   }
 
@@ -42,20 +40,18 @@ final class ConnectionTurns {
       var _ = turn.getAsBoolean();
       return true;
     }
-    String name = identityName;
-    if (name != null && !running && !name.equals(flowIdentityName)) {
+    AccessPolicy policy = identity;
+    if (policy != null && !running && !policy.equals(flowIdentity)) {
       closeFlow();
     }
     if (flow == null) {
-      flowIdentityName = name;
+      flowIdentity = policy;
+      FairScheduler scheduler = owner.getClientScheduler();
       flow =
-          owner
-              .getClientScheduler()
-              .openFlow(
-                  name == null
-                      ? FairScheduler.getAnonymousGroupName(protocol, channel.remoteAddress())
-                      : name,
-                  this::runTurn);
+          policy == null
+              ? scheduler.openAnonymousFlow(protocol, channel.remoteAddress(), this::runTurn)
+              : scheduler.openFlow(
+                  policy.getName(), policy.getPriority().getWeight(), this::runTurn);
     }
     long previousCount = turnCount;
     flow.requestTurn();

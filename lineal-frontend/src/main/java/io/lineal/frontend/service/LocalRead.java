@@ -11,6 +11,7 @@ import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
+import io.lineal.security.AccessPolicy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ final class LocalRead implements Responder {
   private static final long MAX_LATEST_NANOS = Duration.ofMillis(500).toNanos();
 
   private final NodeContext node;
+  private final AccessPolicy policy;
   private final Key key;
   private final ReadOptions options;
   private final ReadLevel level;
@@ -37,8 +39,14 @@ final class LocalRead implements Responder {
   private final CompletableFuture<VersionedRecord> result = new CompletableFuture<>();
 
   private LocalRead(
-      NodeContext node, Key key, ReadOptions options, ReadLevel level, long deadlineNanos) {
+      NodeContext node,
+      AccessPolicy policy,
+      Key key,
+      ReadOptions options,
+      ReadLevel level,
+      long deadlineNanos) {
     this.node = node;
+    this.policy = policy;
     this.key = key;
     this.options = options;
     this.level = level;
@@ -48,12 +56,13 @@ final class LocalRead implements Responder {
   /** Reads at {@code level}, which overrides that of {@code options}. */
   static CompletableFuture<VersionedRecord> start(
       NodeContext node,
+      AccessPolicy policy,
       Key key,
       ReadOptions options,
       ReadLevel level,
       long nowNanos,
       long timeoutNanos) {
-    LocalRead read = new LocalRead(node, key, options, level, nowNanos + timeoutNanos);
+    LocalRead read = new LocalRead(node, policy, key, options, level, nowNanos + timeoutNanos);
     boolean isLatest = level == ReadLevel.LATEST;
     int partition = Slots.getPartition(key.getSlot(), node.config().partitionCount());
     if (isLatest && node.view().getLeader(partition) != node.self().id()) {
@@ -87,6 +96,11 @@ final class LocalRead implements Responder {
     } catch (RuntimeException failure) {
       result.completeExceptionally(failure);
     }
+  }
+
+  @Override
+  public Object getClient() {
+    return policy;
   }
 
   private void readThroughClient() {

@@ -27,6 +27,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.KeyScope;
+import io.lineal.security.RateMeter;
 import io.lineal.security.Right;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -64,19 +65,29 @@ public final class RecordService {
     if (caller.linkedWrite() != null && caller.linkedWrite().overlapsPredecessor()) {
       return failedFuture(new RefusedException(Status.NOT_ORDERED));
     }
+    long deadlineClockNanos = DeadlineClock.SYSTEM.getNanos();
     long timeoutNanos =
-        computeRemainingNanos(
-            caller.readStartNanos(), requested.timeout(), DeadlineClock.SYSTEM.getNanos());
+        computeRemainingNanos(caller.readStartNanos(), requested.timeout(), deadlineClockNanos);
     long nowNanos = System.nanoTime();
     CompletableFuture<VersionedRecord> read;
     if (timeoutNanos <= 0) {
       read = failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED));
+    } else if (exceedsRate(caller, caller.policy().getReadMeter(), deadlineClockNanos)) {
+      read = createRateRefusal(caller.policy().getReadMeter());
     } else if (session == null) {
       read = startRead(caller, key, requested, nowNanos, timeoutNanos);
     } else {
       read = startSessionRead(caller, key, requested, session, nowNanos, timeoutNanos);
     }
     return read.handle(new ReadCompletion(timers, caller, nowNanos, read.isDone()));
+  }
+
+  private static boolean exceedsRate(Caller caller, RateMeter meter, long nowNanos) {
+    return caller.policy().isServiceIdentity() && !meter.tryAdmitRequest(nowNanos);
+  }
+
+  private static <T> CompletableFuture<T> createRateRefusal(RateMeter meter) {
+    return failedFuture(RefusedException.forRateLimit(meter.getRefusalCause()));
   }
 
   /** Admits and measures a read in one stage, and without a lambda, which is slow to allocate. */
@@ -117,11 +128,12 @@ public final class RecordService {
     ReadLevel level = selectReadLevel(caller.policy(), options);
     SharedRead shared = caller.sharedRead();
     return shared == null
-        ? LocalRead.start(node, key, options, level, nowNanos, timeoutNanos)
+        ? LocalRead.start(node, caller.policy(), key, options, level, nowNanos, timeoutNanos)
         : shared.startOrJoinRead(
             level,
             options.minVersion(),
-            () -> LocalRead.start(node, key, options, level, nowNanos, timeoutNanos),
+            () ->
+                LocalRead.start(node, caller.policy(), key, options, level, nowNanos, timeoutNanos),
             () -> countJoinedRead(new ReadRequest(0, key, 0, level, options.minVersion())));
   }
 
@@ -181,12 +193,14 @@ public final class RecordService {
         System.nanoTime(),
         timeoutNanos <= 0
             ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
-            : writer.writeAsync(
-                key,
-                linked
-                    .withSiteCount(siteCount)
-                    .withTimeout(toTimeout(timeoutNanos))
-                    .withDeadline(nowNanos + timeoutNanos)));
+            : exceedsRate(caller, caller.policy().getWriteMeter(), nowNanos)
+                ? createRateRefusal(caller.policy().getWriteMeter())
+                : writer.writeAsync(
+                    key,
+                    linked
+                        .withSiteCount(siteCount)
+                        .withTimeout(toTimeout(timeoutNanos))
+                        .withDeadline(nowNanos + timeoutNanos)));
   }
 
   /** Returns {@code write} with {@code deadline}, or throws its outcome if that has passed. */
@@ -219,12 +233,17 @@ public final class RecordService {
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {
     caller.policy().checkRight(Right.READ);
+    RateMeter meter = caller.policy().getReadMeter();
+    if (exceedsRate(caller, meter, DeadlineClock.SYSTEM.getNanos())) {
+      return createRateRefusal(meter);
+    }
     KeyScope scope = caller.policy().getKeyScope();
     return timers.measure(
         Operation.SCAN,
         System.nanoTime(),
         node.client()
             .scanAsync(scope.maskPosition(position), limit)
+            .thenApply(page -> chargePage(meter, page))
             .thenApply(
                 page ->
                     new RecordPage(
@@ -234,5 +253,10 @@ public final class RecordService {
                             .toList(),
                         page.next() == null ? null : scope.maskPosition(page.next()),
                         caller.policy().isRestricted())));
+  }
+
+  private static RecordPage chargePage(RateMeter meter, RecordPage page) {
+    meter.chargeRequests(page.records().size(), DeadlineClock.SYSTEM.getNanos());
+    return page;
   }
 }

@@ -10,6 +10,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
+import io.lineal.security.AccessPolicy;
 import io.lineal.status.SlowRequestReport;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,13 @@ final class SlowRequestLogTest {
     long nanos = MILLISECONDS.toNanos(millis);
     ReadRequest read = new ReadRequest(0, Key.of("key"), 0, ReadLevel.LATEST, 0);
     log.addRequest(
-        new SlowRequest(read, Status.OK, 0, SlowRequest.NO_SITE, nanos, Map.of(cause, nanos)));
+        new SlowRequest(
+            read,
+            AccessPolicy.UNRESTRICTED,
+            Status.OK,
+            0,
+            SlowRequest.NO_SITE,
+            nanos,
+            Map.of(cause, nanos)));
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.StoredRecord;
+import io.lineal.frontend.diagnosis.IdentifiedClient;
 import io.lineal.net.FairScheduler;
 import io.lineal.net.WorkCosts;
 import io.lineal.protocol.Bytes;
@@ -26,6 +27,7 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
+import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Principal;
 import io.lineal.server.net.AcceptedConnection;
@@ -38,9 +40,10 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
-final class ClientConnection extends AcceptedConnection implements Responder {
+final class ClientConnection extends AcceptedConnection implements Responder, IdentifiedClient {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_UNSENT_BYTES = 32 << 20;
   private static final int LARGE_REPLY_BYTES = 16 << 10;
@@ -144,11 +147,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   @Override
   protected FairScheduler.Flow openFlow(BooleanSupplier turn) {
-    String groupName =
-        principal.equals(Principal.UNRESTRICTED) || !isAuthenticated()
-            ? FairScheduler.getAnonymousGroupName("native", getChannel().remoteAddress())
-            : principal.getPolicy().getName();
-    return shard.getClientScheduler().openFlow(groupName, turn);
+    AccessPolicy policy = findPolicy();
+    FairScheduler scheduler = shard.getClientScheduler();
+    return policy != null && policy.isServiceIdentity()
+        ? scheduler.openFlow(policy.getName(), policy.getPriority().getWeight(), turn)
+        : scheduler.openAnonymousFlow("native", getChannel().remoteAddress(), turn);
   }
 
   @Override
@@ -309,18 +312,17 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   void pushTopology() {
-    if (subscribedToTopology && isAuthenticated()) {
+    if (subscribedToTopology && findPolicy() != null) {
       sendFrame(service.getTopology());
     }
   }
 
-  /** Returns false once the connection's identity has been removed or has expired. */
-  private boolean isAuthenticated() {
+  @Override
+  public @Nullable AccessPolicy findPolicy() {
     try {
-      var _ = principal.getPolicy();
-      return true;
+      return principal.getPolicy();
     } catch (AuthenticationException _) {
-      return false;
+      return null;
     }
   }
 

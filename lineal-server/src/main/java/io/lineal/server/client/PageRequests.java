@@ -3,6 +3,7 @@ package io.lineal.server.client;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.format.LoadBatch;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
@@ -12,6 +13,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.security.AccessException;
+import io.lineal.security.RateMeter;
 import io.lineal.server.replica.ReplicaRunner;
 import java.util.function.Consumer;
 
@@ -26,7 +28,15 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
     Consumer<Frame> onAnswer;
     try {
       RequestValidator.validateScan(scan);
-      onAnswer = authorizer.authorizeScan(scan, scan.digestsOnly() ? this::sendDigests : sender);
+      RateMeter meter = authorizer.principal().getPolicy().getReadMeter();
+      onAnswer =
+          authorizer
+              .authorizeScan(scan, scan.digestsOnly() ? this::sendDigests : sender)
+              .andThen(answer -> chargePage(meter, answer));
+      if (!meter.tryAdmitRequest(DeadlineClock.SYSTEM.getNanos())) {
+        sender.accept(Refusals.createForRateLimit(scan.requestId(), meter));
+        return;
+      }
       masked =
           new ScanFrame(
               scan.requestId(),
@@ -90,5 +100,11 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
         answer instanceof ScanPageFrame reply
             ? new ScanPageFrame(reply.requestId(), reply.page().toDigests(), reply.restricted())
             : answer);
+  }
+
+  private static void chargePage(RateMeter meter, Frame answer) {
+    if (answer instanceof ScanPageFrame reply) {
+      meter.chargeRequests(reply.page().entries().size(), DeadlineClock.SYSTEM.getNanos());
+    }
   }
 }

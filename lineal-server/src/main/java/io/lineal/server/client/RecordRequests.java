@@ -14,6 +14,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.security.AccessException;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
+import io.lineal.security.RateMeter;
 import io.lineal.security.Right;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +50,9 @@ final class RecordRequests {
       if (authorizer != null) {
         AccessPolicy policy = authorizer.principal().getPolicy();
         policy.checkRead(request.key());
+        if (!admitOrRefuse(policy.getReadMeter(), request.requestId(), nowNanos, target)) {
+          return;
+        }
         responder = RequestAuthorizer.filterReply(policy, target);
         rules = policy.getConsistency(clusterRules);
       }
@@ -68,18 +72,28 @@ final class RecordRequests {
     if (selector == null) {
       sendRefusal(ReplyFrame.createRefusal(request.requestId(), Status.OVERLOADED), target);
     } else {
-      submitter.accept(request, selector);
+      submitter.accept(
+          request,
+          selector.equals(target) ? target : new ClientResponder(selector, target.getClient()));
     }
   }
 
   /**
-   * Does to {@code read} what {@link #handleRead} does before it submits one. Returns false, and
-   * changes nothing, if the read must be refused or its identity is restricted.
+   * Does to {@code read} what {@link #handleRead} does before it submits one, and returns true. If
+   * the read must be refused or its identity is restricted, returns false and changes nothing.
    */
   boolean tryAdmitRead(MutableRead read, ReadFrame.Mode mode, long nowNanos) {
-    ConsistencyRules rules = authorizer == null ? clusterRules : findUnrestrictedRules(authorizer);
-    if (rules == null || read.getMinVersion() < 0) {
+    ConsistencyRules rules = clusterRules;
+    if (read.getMinVersion() < 0) {
       return false;
+    }
+    if (authorizer != null) {
+      AccessPolicy policy = findUnrestrictedPolicy(authorizer);
+      if (policy == null || !policy.getReadMeter().hasCapacity(nowNanos)) {
+        return false;
+      }
+      policy.getReadMeter().chargeRequests(1, nowNanos);
+      rules = policy.getConsistency(clusterRules);
     }
     read.setHeader(
         read.getRequestId(),
@@ -89,13 +103,11 @@ final class RecordRequests {
     return true;
   }
 
-  /** Returns the identity's rules, or null unless it may read all fields of all keys. */
-  private @Nullable ConsistencyRules findUnrestrictedRules(RequestAuthorizer identity) {
+  /** Returns the identity's policy, or null unless it may read all fields of all keys. */
+  private static @Nullable AccessPolicy findUnrestrictedPolicy(RequestAuthorizer identity) {
     try {
       AccessPolicy policy = identity.principal().getPolicy();
-      return policy.hasRight(Right.READ) && !policy.isRestricted()
-          ? policy.getConsistency(clusterRules)
-          : null;
+      return policy.hasRight(Right.READ) && !policy.isRestricted() ? policy : null;
     } catch (AccessException _) {
       return null;
     }
@@ -134,6 +146,10 @@ final class RecordRequests {
           RequestValidator.validateWrite(
               write.withSiteCount(selectedCount), service.getTopology().siteNames(), nowNanos);
       policy.checkWrite(request);
+      if (authorizer != null
+          && !admitOrRefuse(policy.getWriteMeter(), request.requestId(), nowNanos, target)) {
+        return;
+      }
     } catch (RecordTooLargeException e) {
       sendRefusal(ReplyFrame.createRefusal(write.requestId(), Status.TOO_LARGE), target);
       return;
@@ -142,6 +158,29 @@ final class RecordRequests {
       return;
     }
     submitter.accept(request, target);
+  }
+
+  private static boolean admitOrRefuse(
+      RateMeter meter, long requestId, long nowNanos, Responder target) {
+    boolean admitted = meter.tryAdmitRequest(nowNanos);
+    if (!admitted) {
+      sendRefusal(Refusals.createForRateLimit(requestId, meter), target);
+    }
+    return admitted;
+  }
+
+  /** Keeps the client of a request whose reply is filtered. */
+  private record ClientResponder(Responder target, Object client) implements Responder {
+    @Override
+    public void respond(
+        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+      target.respond(requestId, status, affectedCount, record, recordLength);
+    }
+
+    @Override
+    public Object getClient() {
+      return client;
+    }
   }
 
   private static void sendRefusal(ReplyFrame refusal, Responder target) {

@@ -72,7 +72,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   /** O8: returns this connection's share of the shard, in which {@code turn} consumes frames. */
   protected FairScheduler.Flow openFlow(BooleanSupplier turn) {
-    return shard.peerScheduler.openFlow("", turn);
+    return shard.peerScheduler.openFlow("", /* weight= */ 1, turn);
   }
 
   /** Counts work for this connection, beyond the {@link WorkCosts#FRAME_NANOS} of each frame. */
