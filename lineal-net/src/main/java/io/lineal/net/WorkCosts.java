@@ -9,8 +9,11 @@ public final class WorkCosts {
   /** Decoding a frame, and the lookup if it is a read. */
   public static final long FRAME_NANOS = 2000;
 
-  /** Ordering, appending, applying and pushing a write. */
-  private static final long WRITE_NANOS = 8000;
+  /**
+   * Ordering, appending, applying and pushing a write, and a standby's work for another. A pass then
+   * admits fewer writes than it can apply, so that a backlog stays in its connection.
+   */
+  private static final long WRITE_NANOS = 16_000;
 
   /** A write is copied, compressed, checksummed and sent several times. */
   private static final int WRITE_NANOS_PER_BYTE = 4;

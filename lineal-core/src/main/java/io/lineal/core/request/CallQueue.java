@@ -27,6 +27,9 @@ final class CallQueue {
 
   private static final int TURN_BYTES = 16 << 10;
 
+/** One commit can free capacity for thousands of calls, which other requests must not wait for. */
+private static final int MAX_CALLS_PER_TASK = 64;
+
   /** What the queue needs from the leader's calls. */
   interface Calls {
     /** Returns the time on the deadline clock. */
@@ -35,6 +38,8 @@ final class CallQueue {
     void suspend(Call call, WaitCause cause);
 
     void resume(Call call);
+
+void defer(Runnable task);
 
     /** Ends a suspended call with {@link Status#OVERLOADED}. */
     void refuseSuspended(Call call);
@@ -64,7 +69,7 @@ final class CallQueue {
 
   private long stageLatencyNanos;
   private boolean hasAdvanced;
-  private boolean resuming;
+  private boolean resuming; private boolean resumeScheduled;
 
   /** A client whose waiting calls hold {@code maxClientBytes} is overloading at once. */
   CallQueue(Calls calls, WaitCause cause, long maxClientBytes, BooleanSupplier hasCapacity) {
@@ -112,9 +117,7 @@ final class CallQueue {
     stageLatencyNanos = latencyNanos;
   }
 
-  boolean hasWaiters() {
-    return waiterCount > 0;
-  }
+  
 
   /** Returns true if {@code call} will probably be refused if it is enqueued. */
   boolean isSaturatedFor(Call call) {
@@ -127,7 +130,7 @@ final class CallQueue {
 
   /** Runs whenever the capacity may have grown, and at each tick. */
   void resumeCalls() {
-    if (clients.isEmpty() || resuming) {
+    if (clients.isEmpty() || resuming || resumeScheduled) {
       return;
     }
     long nowNanos = calls.readClock();
@@ -137,7 +140,7 @@ final class CallQueue {
       refuseLateCalls(client, nowNanos);
     }
     resuming = true;
-    while (waiterCount > 0 && hasCapacity.getAsBoolean()) {
+    for (int count = 0; waiterCount > 0 && hasCapacity.getAsBoolean(); count++) { if (count == MAX_CALLS_PER_TASK) { resumeLater(); break; }
       if (!hasAdvanced) {
         hasAdvanced = true;
         advanceNanos = nowNanos;
@@ -149,7 +152,12 @@ final class CallQueue {
     clients.values().removeIf(client -> !client.inRotation && !isOverloading(client, nowNanos));
   }
 
-  private static boolean leaveRotation(Client client) {
+  /** Runs {@link #resumeCalls} in a later task. */
+    void resumeLater() {
+      if (waiterCount > 0 && !resumeScheduled) { resumeScheduled = true; calls.defer(() -> { resumeScheduled = false; resumeCalls(); }); }
+    }
+
+    private static boolean leaveRotation(Client client) {
     client.inRotation = false;
     return true;
   }

@@ -25,7 +25,7 @@ final class ForwardWindows {
 
   private static final long STALL_NANOS = Duration.ofMillis(400).toNanos();
 
-  private final ReplicaRuntime runtime;
+  
   private final RemoteSite site;
 
   /** Reads have a window of their own, because they do not wait for a disk. */
@@ -39,8 +39,7 @@ final class ForwardWindows {
   final class Window {
     private final LatencyWindow limit;
     private final CallQueue queue;
-    private final Runnable resumeTask = this::resumeCalls;
-    private boolean resumeScheduled;
+    
 
     private Window(PendingCalls calls, Resource resource) {
       this.limit =
@@ -59,20 +58,10 @@ final class ForwardWindows {
       } else {
         limit.cancelWork(1);
       }
-      if (queue.hasWaiters() && !resumeScheduled) {
-        resumeScheduled = true;
-        runtime.scheduler().execute(resumeTask);
-      }
-    }
-
-    private void resumeCalls() {
-      resumeScheduled = false;
-      queue.resumeCalls();
-    }
-  }
+queue.resumeLater(); } }
 
   ForwardWindows(ReplicaRuntime runtime, RemoteSite site, PendingCalls calls) {
-    this.runtime = runtime;
+    
     this.site = site;
     this.reads = new Window(calls, Resource.FORWARDED_READ_WINDOW);
     this.writes = new Window(calls, Resource.FORWARDED_WRITE_WINDOW);
