@@ -10,8 +10,8 @@ public final class WorkCosts {
   public static final long FRAME_NANOS = 2000;
 
   /**
-   * Ordering, appending, applying and pushing a write, and a standby's work for another. A pass then
-   * admits fewer writes than it can apply, so that a backlog stays in its connection.
+   * Ordering, appending, applying and pushing a write, and a standby's work for another. A pass
+   * then admits fewer writes than it can apply, so that a backlog stays in its connection.
    */
   private static final long WRITE_NANOS = 16_000;
 

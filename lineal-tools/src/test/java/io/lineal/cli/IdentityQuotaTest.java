@@ -91,7 +91,8 @@ final class IdentityQuotaTest {
     JsonNode identities = secured.runCommand("identity", "list", "--json").parseJson();
     assertThat(identities.findValuesAsText("max_reads_per_second")).containsOnlyOnce("1");
     assertThat(identities.findValuesAsText("priority")).containsOnlyOnce("low");
-    assertThat(secured.runCommand("identity", "add", "zero", "--max-reads-per-second", "0").errors())
+    assertThat(
+            secured.runCommand("identity", "add", "zero", "--max-reads-per-second", "0").errors())
         .contains("expected a rate from 1");
     assertThat(secured.runCommand("identity", "add", "urgent", "--priority", "urgent").errors())
         .contains("[low, normal, high]");

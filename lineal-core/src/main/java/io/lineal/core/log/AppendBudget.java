@@ -66,7 +66,10 @@ final class AppendBudget {
     importAllowanceBytes -= byteCount;
   }
 
-  /** Releases the bytes of an entry that was applied {@code waitNanos} after its commit. */
+  /**
+   * Releases the bytes of an applied entry. {@code waitNanos} is the time since its commit, or half
+   * of that since its append, so that imports also yield to a saturated disk, though after writes.
+   */
   void releaseEntry(int writeBytes, int importBytes, long waitNanos) {
     pendingWriteBytes -= writeBytes;
     pendingImportBytes -= importBytes;

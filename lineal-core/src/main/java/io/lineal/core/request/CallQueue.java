@@ -27,8 +27,10 @@ final class CallQueue {
 
   private static final int TURN_BYTES = 16 << 10;
 
-/** One commit can free capacity for thousands of calls, which other requests must not wait for. */
-private static final int MAX_CALLS_PER_TASK = 64;
+  /**
+   * One commit can free capacity for thousands of calls, which other requests must not wait for.
+   */
+  private static final int MAX_CALLS_PER_TASK = 64;
 
   /** What the queue needs from the leader's calls. */
   interface Calls {
@@ -39,7 +41,7 @@ private static final int MAX_CALLS_PER_TASK = 64;
 
     void resume(Call call);
 
-void defer(Runnable task);
+    void defer(Runnable task);
 
     /** Ends a suspended call with {@link Status#OVERLOADED}. */
     void refuseSuspended(Call call);
@@ -69,7 +71,8 @@ void defer(Runnable task);
 
   private long stageLatencyNanos;
   private boolean hasAdvanced;
-  private boolean resuming; private boolean resumeScheduled;
+  private boolean resuming;
+  private boolean resumeScheduled;
 
   /** A client whose waiting calls hold {@code maxClientBytes} is overloading at once. */
   CallQueue(Calls calls, WaitCause cause, long maxClientBytes, BooleanSupplier hasCapacity) {
@@ -117,8 +120,6 @@ void defer(Runnable task);
     stageLatencyNanos = latencyNanos;
   }
 
-  
-
   /** Returns true if {@code call} will probably be refused if it is enqueued. */
   boolean isSaturatedFor(Call call) {
     Client client = resuming || waiterCount == 0 ? null : clients.get(call.getClient());
@@ -140,7 +141,11 @@ void defer(Runnable task);
       refuseLateCalls(client, nowNanos);
     }
     resuming = true;
-    for (int count = 0; waiterCount > 0 && hasCapacity.getAsBoolean(); count++) { if (count == MAX_CALLS_PER_TASK) { resumeLater(); break; }
+    for (int count = 0; waiterCount > 0 && hasCapacity.getAsBoolean(); count++) {
+      if (count == MAX_CALLS_PER_TASK) {
+        resumeLater();
+        break;
+      }
       if (!hasAdvanced) {
         hasAdvanced = true;
         advanceNanos = nowNanos;
@@ -153,11 +158,18 @@ void defer(Runnable task);
   }
 
   /** Runs {@link #resumeCalls} in a later task. */
-    void resumeLater() {
-      if (waiterCount > 0 && !resumeScheduled) { resumeScheduled = true; calls.defer(() -> { resumeScheduled = false; resumeCalls(); }); }
+  void resumeLater() {
+    if (waiterCount > 0 && !resumeScheduled) {
+      resumeScheduled = true;
+      calls.defer(
+          () -> {
+            resumeScheduled = false;
+            resumeCalls();
+          });
     }
+  }
 
-    private static boolean leaveRotation(Client client) {
+  private static boolean leaveRotation(Client client) {
     client.inRotation = false;
     return true;
   }

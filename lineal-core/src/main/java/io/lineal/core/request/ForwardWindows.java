@@ -25,7 +25,6 @@ final class ForwardWindows {
 
   private static final long STALL_NANOS = Duration.ofMillis(400).toNanos();
 
-  
   private final RemoteSite site;
 
   /** Reads have a window of their own, because they do not wait for a disk. */
@@ -39,7 +38,6 @@ final class ForwardWindows {
   final class Window {
     private final LatencyWindow limit;
     private final CallQueue queue;
-    
 
     private Window(PendingCalls calls, Resource resource) {
       this.limit =
@@ -58,10 +56,12 @@ final class ForwardWindows {
       } else {
         limit.cancelWork(1);
       }
-queue.resumeLater(); } }
+      queue.resumeLater();
+    }
+  }
 
   ForwardWindows(ReplicaRuntime runtime, RemoteSite site, PendingCalls calls) {
-    
+
     this.site = site;
     this.reads = new Window(calls, Resource.FORWARDED_READ_WINDOW);
     this.writes = new Window(calls, Resource.FORWARDED_WRITE_WINDOW);

@@ -10,9 +10,14 @@ final class LatencyWindow {
   /** The limit grows by at most this factor in each round trip. */
   private static final double MAX_GAIN = 4;
 
+  /** Beyond this many times the target latency, the floor alone is too much, and shrinks too. */
+  private static final double MAX_FLOOR_LATENCY_RATIO = 8;
+
   private final SharedPool.Share share;
   private final long shardFloor;
   private final long minFloor;
+
+  /** The limit minus the floor. */
   private double excessLimit;
 
   /** The windows of a shard that are in use divide {@code shardFloor}, down to {@code minFloor}. */
@@ -40,7 +45,8 @@ final class LatencyWindow {
     // The latency says nothing about a limit far above the amount that it was measured with.
     double testedLimit = Math.min(limit, 2.0 * (double) startAmount);
     double weight = Math.min((double) cost / limit, 1);
-    excessLimit += weight * (gain * testedLimit - excessLimit);
+    double floorCut = Math.max(1 - MAX_FLOOR_LATENCY_RATIO * ratio, 0) * computeFloor();
+    excessLimit += weight * (gain * testedLimit - floorCut - excessLimit);
     share.add(-cost);
   }
 
@@ -50,6 +56,10 @@ final class LatencyWindow {
   }
 
   private double computeLimit() {
-    return (double) Math.max(shardFloor / Math.max(share.countUsers(), 1), minFloor) + excessLimit;
+    return Math.max(computeFloor() + excessLimit, (double) minFloor);
+  }
+
+  private double computeFloor() {
+    return Math.max((double) shardFloor / Math.max(share.countUsers(), 1), (double) minFloor);
   }
 }

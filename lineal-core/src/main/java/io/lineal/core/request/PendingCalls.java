@@ -76,9 +76,13 @@ final class PendingCalls implements CallQueue.Calls {
     return timer.readClock();
   }
 
-  @Override public void defer(Runnable task) { replica.runtime().scheduler().execute(task); }
+  @Override
+  public void defer(Runnable task) {
+    replica.runtime().scheduler().execute(task);
+  }
 
-@Override public void refuseSuspended(Call call) {
+  @Override
+  public void refuseSuspended(Call call) {
     endSuspension(call);
     fail(call, Status.OVERLOADED);
   }

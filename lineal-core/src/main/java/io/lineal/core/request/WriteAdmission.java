@@ -23,8 +23,8 @@ final class WriteAdmission {
   // Bounds the search for a pending duplicate, and the write IDs of a move.
   private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
 
-  /** What a shard orders before it has measured a commit: about 1,800 small writes. */
-  private static final int SHARD_FLOOR_BYTES = 1 << 20;
+  /** What a shard orders before it has measured a commit: about 900 small writes. */
+  private static final int SHARD_FLOOR_BYTES = 512 << 10;
 
   private static final int MIN_FLOOR_BYTES = 16 << 10;
 

@@ -32,7 +32,8 @@ class CallQueueTest implements CallQueue.Calls {
   private final Client heavy = new Client();
   private final Client light = new Client();
   private long minLatencyNanos = 5 * MILLISECOND;
-  private long nowNanos; private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private long nowNanos;
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
 
   private record Work(Call call, long startCount, long startNanos) {}
 
@@ -117,7 +118,10 @@ class CallQueueTest implements CallQueue.Calls {
         ((Client) work.call().responder)
             .latencies.add(nowNanos + TIMEOUT_NANOS - work.call().request.deadlineNanos());
       }
-      queue.resumeCalls(); while (!tasks.isEmpty()) { tasks.remove().run(); }
+      queue.resumeCalls();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
     }
   }
 
@@ -141,9 +145,13 @@ class CallQueueTest implements CallQueue.Calls {
     }
   }
 
-  @Override public void defer(Runnable task) { tasks.add(task); }
+  @Override
+  public void defer(Runnable task) {
+    tasks.add(task);
+  }
 
-@Override public void refuseSuspended(Call call) {
+  @Override
+  public void refuseSuspended(Call call) {
     ((Client) call.responder).refusedCount++;
   }
 
