@@ -247,7 +247,10 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
       }
       case ScanFrame scan -> pageRequests.handleScan(scan);
       case PullFrame pull -> pageRequests.handlePull(pull);
-      case LoadFrame load -> pageRequests.handleLoad(load);
+      case LoadFrame load -> {
+        chargeWork(WorkCosts.computeTransferNanos(load.body().length));
+        pageRequests.handleLoad(load);
+      }
       case PingFrame ping -> sendPong(ping.token());
       case StatusRequestFrame request -> controlRequests.handleStatusRequest(request.requestId());
       case AdminFrame command -> controlRequests.handleAdminCommand(command);

@@ -2,8 +2,8 @@ package io.lineal.server.client;
 
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.format.LoadBatch;
-import io.lineal.protocol.Limits;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
