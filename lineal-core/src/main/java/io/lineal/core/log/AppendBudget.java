@@ -72,8 +72,9 @@ final class AppendBudget {
    */
   void releaseEntry(int writeBytes, int importBytes, long waitNanos) {
     pendingWriteBytes -= writeBytes;
+
+    liveLimit.recordEntry(importBytes, pendingImportBytes, waitNanos);
+    catchUpLimit.recordEntry(importBytes, pendingImportBytes, waitNanos);
     pendingImportBytes -= importBytes;
-    liveLimit.recordEntry(importBytes, waitNanos);
-    catchUpLimit.recordEntry(importBytes, waitNanos);
   }
 }

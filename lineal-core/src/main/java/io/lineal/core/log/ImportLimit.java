@@ -38,13 +38,17 @@ final class ImportLimit {
    * Doubles or halves the limit for each time that it has been applied in full. It stays while the
    * wait is above half of its maximum.
    *
+   * @param pendingBytes the imports that were not applied, including those of the entry
    * @param waitNanos the time from the entry's commit until it was applied
    */
-  void recordEntry(int importBytes, long waitNanos) {
+  void recordEntry(int importBytes, long pendingBytes, long waitNanos) {
     if (waitNanos > maxWaitNanos / 2 && waitNanos <= maxWaitNanos) {
       return;
     }
-    int changeBytes = waitNanos > maxWaitNanos ? -importBytes / 2 : importBytes;
-    limitBytes = Math.clamp((long) limitBytes + changeBytes, minBytes, maxBytes);
+    long newBytes =
+        waitNanos > maxWaitNanos && importBytes > 0
+            ? Math.min(limitBytes, pendingBytes) - importBytes / 2
+            : (long) limitBytes + importBytes;
+    limitBytes = Math.clamp(newBytes, minBytes, maxBytes);
   }
 }

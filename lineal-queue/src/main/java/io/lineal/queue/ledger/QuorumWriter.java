@@ -49,6 +49,7 @@ public final class QuorumWriter extends LedgerOperation {
   private @Nullable StoredEntry lastCommittedEntry;
   private long committedEntryId = -1;
   private long tick;
+  private long commitTick;
   private boolean closed;
 
   QuorumWriter(Context context, long ledgerId, Listener listener) {
@@ -155,6 +156,7 @@ public final class QuorumWriter extends LedgerOperation {
     }
     if (lastEntry != null) {
       lastCommittedEntry = lastEntry;
+      commitTick = tick;
       // Any fenced majority has lastEntry or a later entry, and recovers from what that carries.
       listener.onCommitted(committedEntryId, lastEntry.getCommittedEntryId() + 1);
     }
@@ -175,8 +177,9 @@ public final class QuorumWriter extends LedgerOperation {
     tick++;
     backlogs.forEach(backlog -> backlog.handleTick(tick));
     sendPendingEntries();
+    // A slow queue that still commits would be no faster for a successor.
     if (!pendingEntries.isEmpty()
-        && tick - pendingEntries.getFirst().appendTick > Ticks.of(TIMEOUT)) {
+        && tick - Math.max(pendingEntries.getFirst().appendTick, commitTick) > Ticks.of(TIMEOUT)) {
       reportFailure(
           "no majority of queue nodes stored entry "
               + (committedEntryId + 1)
