@@ -18,8 +18,6 @@ import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
-import io.lineal.core.request.CallProgress.BatchConfirmation;
-import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.request.CallProgress.RemoteCommit;
@@ -27,12 +25,10 @@ import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
-import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Operation;
-import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -58,7 +54,8 @@ public final class Router {
   private final ShardCapacity capacity;
   private final PendingCalls calls;
   private final LeaderReader reader;
-  private final RecordReplier replier;
+  private final MasterRouter masters;
+  private final ReadRouter readRouter;
   private final RecordExpirer expirer;
   private final RecordChecker checker;
   private final Sequencer sequencer;
@@ -91,7 +88,7 @@ public final class Router {
     ReadConfirmer confirmer = new ReadConfirmer(fenceChecker, overlay, replication.getMembership());
     this.calls = new PendingCalls(replica, commitLog, confirmer, capacity, this::routeCall);
     this.reader = new LeaderReader(replica, leadership, confirmer, calls);
-    this.replier = new RecordReplier(replica, calls);
+
     this.expirer = new RecordExpirer(replica, leadership, calls, () -> nextWriteId++);
     this.checker =
         new RecordChecker(
@@ -100,6 +97,9 @@ public final class Router {
         new ChangeReporter(replica, commitLog, fenceChecker, leadership, replication, isConfirmed);
     this.forwarder = new Forwarder(replica, epoch, commitLog, leadership, replication, calls);
     this.batcher = new ReadBatcher(replica, commitLog, leadership, replication, calls, forwarder);
+    this.masters = new MasterRouter(replica, replication, calls, forwarder);
+    this.readRouter =
+        new ReadRouter(replica, leadership, calls, masters, batcher, expirer, this::submitMove);
     this.sequencer =
         new Sequencer(
             replica, commitLog, replication, calls, expirer, checker, overlay, changeReporter);
@@ -263,7 +263,7 @@ public final class Router {
     capacity.close();
     reader.close();
     calls.getAll().stream()
-        .filter(call -> call.request instanceof ReadRequest && !isForwarded(call))
+        .filter(call -> call.request instanceof ReadRequest && !masters.isForwarded(call))
         .forEach(call -> calls.fail(call, Status.NOT_LEADER));
   }
 
@@ -306,7 +306,7 @@ public final class Router {
       call.routeVersion = Long.MIN_VALUE; // G7: the insert record routes a purged key.
     }
     switch (call.request) {
-      case ReadRequest read -> routeRead(call, read, handle);
+      case ReadRequest read -> readRouter.routeRead(call, read, handle);
       case WriteRequest write -> routeWrite(call, write, handle);
     }
   }
@@ -319,7 +319,7 @@ public final class Router {
    */
   private long findOutline(Call call) {
     if (!(call.request instanceof WriteRequest write)
-        || isForwarded(call)
+        || masters.isForwarded(call)
         || write.operation() == Operation.MOVE
         || write.operation().readsField()
         || write.operation() == Operation.UPDATE_OR_DELETE
@@ -344,7 +344,7 @@ public final class Router {
    * record is logged in full (K7).
    */
   private boolean needsLoad(byte[] header) {
-    return replica.state().isPurged(header) || isInherited(header);
+    return replica.state().isPurged(header) || masters.isInherited(header);
   }
 
   /**
@@ -361,114 +361,6 @@ public final class Router {
     }
   }
 
-  private void routeRead(Call call, ReadRequest read, long handle) {
-    boolean hasVersion =
-        replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion();
-    if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
-        && call.isConfirmedBelow(records.getVersion(handle))
-        && records.isExpired(handle)) {
-      call.revokeConfirmation(); // E3: the master has not tested the expiry time of this version.
-    }
-    if (call.getProgress() instanceof BatchConfirmation confirmation
-        && !(hasVersion && batcher.isLatest(confirmation, read.key(), handle))) {
-      call.revokeConfirmation();
-    }
-    if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
-        || call.getProgress() instanceof BatchConfirmation
-        || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
-      replier.replyWithRecord(call, handle);
-    } else if (read.level() != ReadLevel.LATEST && hasVersion) {
-      serveLocally(call, read, handle);
-    } else if (leadership.isActive()) {
-      if (read.level() != ReadLevel.LATEST) {
-        calls.watchKey(
-            call); // R3: the stream usually delivers the version before the master answers.
-      } else if (hasVersion && !isForwarded(call) && batcher.tryAddRead(call, handle)) {
-        return;
-      }
-      if (routeToMaster(call, handle)) {
-        serveAsMaster(call, handle, hasVersion);
-      }
-    }
-  }
-
-  /**
-   * Serves an {@code ANY} read (R1), or a {@code MONOTONIC} one after a fence check (R2). No lease
-   * can replace that check, because a hypervisor can stop every clock of this process. An
-   * incomplete leader leaves a read of another site's record waiting for the missing imports (B5).
-   */
-  private void serveLocally(Call call, ReadRequest read, long handle) {
-    if (!hasReadableVersion(read, handle)) {
-      return;
-    }
-    if (read.level() == ReadLevel.ANY || call.getProgress() == Confirmation.BY_OWN_QUEUE) {
-      replier.replyWithRecord(call, handle);
-    } else if (leadership.isActive()) {
-      calls.awaitConfirmation(call);
-    }
-  }
-
-  /** R4: answers once the epoch is confirmed while the record still names this site. */
-  private void serveAsMaster(Call call, long handle, boolean hasVersion) {
-    if (call.getProgress() == Confirmation.NONE) {
-      calls.awaitLatest(call);
-    } else if (records.isExpired(handle)) {
-      if (hasVersion && expirer.keepsRecordOnRead(handle)) {
-        calls.replyWithHeader(
-            call, Status.OK, RecordFormat.createExpired(records.peekHeader(handle)));
-      } else {
-        expirer.awaitDelete(call);
-      }
-    } else if (hasVersion) {
-      replier.replyWithRecord(call, handle);
-    } else if (!mayHavePurgedVersion(handle)) {
-      handleMissingVersion(call, records.peekHeader(handle));
-    }
-  }
-
-  /** G7: an incomplete leader below a round's end cannot tell which versions an absent key had. */
-  private boolean mayHavePurgedVersion(long handle) {
-    return Records.isAbsent(handle)
-        && !replica
-            .state()
-            .getProgress()
-            .cursor()
-            .covers(replica.state().getPurge().completed().end());
-  }
-
-  /**
-   * Handles a minimum version that the master lacks. If the record is inherited, the session may
-   * have seen a version that the takeover lost. Rewriting the record then raises its version above
-   * that one (K7).
-   */
-  private void handleMissingVersion(Call call, byte[] header) {
-    int namedSite = RecordFormat.getMasterSite(header, 0);
-    if (namedSite == runtime.getSite()) {
-      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, header);
-      return;
-    }
-    calls.suspend(call, WaitCause.QUEUE_COMMIT);
-    submitMove(
-        call.getKey(),
-        namedSite,
-        runtime.getSite(),
-        (_, status, _, _, _) -> {
-          calls.endSuspension(call);
-          if (status == Status.OK) {
-            calls.route(call); // Otherwise the next tick does, which limits the rate of attempts.
-          }
-        });
-  }
-
-  private boolean hasReadableVersion(ReadRequest read, long handle) {
-    if (read.minVersion() == 0 && replica.state().isServingAllKeys()) {
-      return true;
-    }
-    return replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion()
-        && (replica.state().isServingAllKeys()
-            || replica.state().isMaster(read.key(), records.peekHeader(handle)));
-  }
-
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!leadership.isActive()) {
       return;
@@ -478,7 +370,7 @@ public final class Router {
     } else if (call.getProgress() instanceof LocalRejection rejection) {
       sequencer.getAcknowledger().rejectIfReplicated(call, write, rejection);
     } else if (!(call.getProgress() instanceof RemoteCommit acknowledgement)) {
-      if (routeToMaster(call, handle)) {
+      if (masters.routeToMaster(call, handle)) {
         sequencer.handleWrite(call, write, handle);
       }
     } else if (replica.state().findCoveredVersion(write.key(), handle)
@@ -488,62 +380,5 @@ public final class Router {
       calls.watchKey(call);
       forwarder.forward(call, records.peekHeader(handle));
     }
-  }
-
-  /** M2, M3: returns true if this site is the master; otherwise forwards, redirects or waits. */
-  private boolean routeToMaster(Call call, long handle) {
-    byte[] header = records.peekHeader(handle);
-    boolean isBehindRoute = Records.getRouteVersion(header) < call.routeVersion;
-    if (forwarder.tryReleaseHeldReply(call, header)) {
-      return false;
-    }
-    boolean isLocal = !isBehindRoute && resolveMaster(header) == runtime.getSite();
-    if (forwarder.isAwaitingReply(call) || (isLocal && forwarder.isAwaitingRefusal(call))) {
-      calls.awaitReply(call);
-      return false;
-    }
-    if (isLocal) {
-      // isMaster is false while a new insert site lacks the inserts of the earlier ones (B6).
-      return replica.state().isMaster(call.getKey(), header);
-    }
-    if (call.deletesExpired) {
-      // The delete is not forwarded: the new master decides on expiry by its own clock.
-      calls.fail(call, Status.NOT_LEADER);
-    } else if (call.request instanceof WriteRequest write
-        && write.hasPredecessor()
-        && replica.state().getFormatLevel() == FormatLevel.PREVIOUS) {
-      calls.fail(call, Status.NOT_ORDERED); // T6: the master may not know predecessors.
-    } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
-      forwarder.forward(call, header);
-    } else if (isBehindRoute) {
-      calls.watchKey(call);
-    } else {
-      calls.replyWithHeader(call, Status.NOT_LEADER, header);
-    }
-    return false;
-  }
-
-  /**
-   * Returns true if {@code call}, already redirected once, should be relayed to the next master
-   * (M8). Redirects could repeat without end, because each takes a round trip in which the record
-   * can move again. A relayed request follows the record, and gains on it at each site.
-   */
-  private boolean shouldRelay(Call call, byte[] header) {
-    int masterSite = resolveMaster(header);
-    return call.redirected
-        && masterSite != call.clientSite
-        && replication.getSite(masterSite).isReachable();
-  }
-
-  private boolean isForwarded(Call call) {
-    return call.clientSite != runtime.getSite();
-  }
-
-  private int resolveMaster(byte[] header) {
-    return replica.state().resolveMaster(RecordFormat.getMasterSite(header, 0));
-  }
-
-  private boolean isInherited(byte[] header) {
-    return resolveMaster(header) != RecordFormat.getMasterSite(header, 0);
   }
 }
