@@ -22,6 +22,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Failover on real processes, under load](failover.md)
 - [The gap that clients see when a storage node fails](failover-gap.md)
 - [Health means progress](health.md)
+- [One design for admission and scheduling](admission.md)
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
 - [Overload between sites](forwarded-overload.md)

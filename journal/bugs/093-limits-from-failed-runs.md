@@ -2,7 +2,7 @@
 
 State: open
 
-Fault checks found these cases, and the manual then listed them as limits. **No new fix was attempted.**
+Fault checks found these cases, and the manual then listed them as limits. Only the failure of the writer in the second is fixed.
 They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expected to fail are simulations.
 
 | Case | Run | Source |
@@ -16,7 +16,7 @@ They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expecte
 This case was not reproduced. `lineal check --scenario slow-queue-node --sites 3 --duration 1` passed its limit of 2 s with seeds 2 and 3, once each, at load averages above 120, and on an idle machine at `858e1427`, with write gaps of 995 and 1,603 ms.
 The failed runs precede the [pauses in the filling of a spare](../queue-protocol.md#a-slow-node-that-fills-a-spare-segment). The manual's limit stays: a disk that is needed for the majority and is slower than the writes must delay them.
 
-`LedgerScenarioTest.commitsWithinTwoSecondsWhenANodeWithVerySlowSyncsBecomesNeeded` is expected to fail. One sync takes 1.2 s, and an entry waits for two, so the writer fails after 2 s.
+In `LedgerScenarioTest.writerSurvivesWhenANodeWithVerySlowSyncsBecomesNeeded`, one sync takes 1.2 s, and an entry waits for two. That failed the writer, until its 2 s [counted from the last commit](../admission.md#a-slow-disk). The entry still takes as long.
 That simulation has no spare segments, so it shows the limit, but not the suspected cause of the failed runs.
 
 ## A restarted site

@@ -6,7 +6,7 @@ The journal and the manual list these cases.
 
 | Case | State |
 | --- | --- |
-| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for a burst of forwarded writes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefused`). Open for writes that expire in a client's connection, after [an attempt that was undone](#a-burst-in-the-client) |
+| Overload gives unknown outcomes instead of refusals ([overload between sites](../forwarded-overload.md)) | Fixed for bursts of forwarded writes (`WriteBurstScenarioTest`), and for sustained overload by [one admission design](../admission.md). Open for writes that expire in a client's connection, after [an attempt that was undone](#a-burst-in-the-client) |
 | A lost insert stays on the disk ([tombstone purge](../tombstone-purge.md)) | Fixed as [bug 195](195-lost-insert-stays-on-disk.md) |
 | The log exceeds `queue.max_size` during a takeover | Partly fixed as [bug 196](196-takeover-exceeds-log-limit.md) |
 | Whether a collapsed cluster recovers | It did in both runs of a model tester, after 26 and 76 s ([bug 91](091-unexplained-stalls-under-load.md)) |
@@ -29,9 +29,10 @@ These are simulated bursts of 0.2 s:
 | 4,000 | 100,000/s | 2 s | All done in 308 ms | All done in 415 ms |
 
 That fix caused a regression, which a model tester showed on real processes: after a link had stalled for 1 s, 251 to 688 of 1,900 writes to an idle master got `OVERLOADED`. The silence counted as the probes' delay, so the held writes were refused at the heal.
-A probe's age now starts anew when a status ends a silence (`ForwardLimiterTest`), and the tester's case has no refusal. A script in the simulator did not show it.
+A probe's age then started anew when a status ended a silence, and the tester's case had no refusal. A script in the simulator did not show it.
 
-A master that cannot take 256 requests within their timeout still gives unknown outcomes (`WriteBurstScenarioTest.writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout` is expected to fail). I did not run an overload on real processes.
+[Windows](../admission.md#windows-and-queues) have since replaced the probes. `CallQueueTest.stallBelowTheCapacityCausesNoRefusal` has the stall, and `WriteBurstScenarioTest.writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout` passes.
+A master that cannot take 48 writes within their timeout still gives unknown outcomes. The table and the cost below are of the probes.
 
 **Cost.** A large burst on an idle link takes further round trips, and some refused writes would have succeeded. Two imports of 150,000 rows into three sites took 8.9 and 6.7 s, against 6.4 and 5.5 s before, at a load average of about 75.
 

@@ -10,6 +10,9 @@ final class AppendBudget {
   // X7: catch-up work leaves a part of that share to live imports.
   private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
 
+  /** The ratio of a log at five equally busy sites. */
+  private static final int IMPORTS_PER_WRITE = 4;
+
   private final long maxCopyBytes;
   private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
   private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
@@ -28,8 +31,10 @@ final class AppendBudget {
   }
 
   boolean hasImportCapacity() {
-    // Where this site's writes are what delays the applier, imports keep an equal share.
-    long limitBytes = Math.clamp(pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
+    // Where this site's writes are what delays the log, those of the other sites keep their share.
+    long limitBytes =
+        Math.clamp(
+            IMPORTS_PER_WRITE * pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
     return pendingImportBytes < limitBytes && importAllowanceBytes > 0;
   }
 

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One writer that appends 15 KB every 4 ms to three nodes, in simulated time. */
 final class LedgerScenarioTest implements QuorumWriter.Listener {
@@ -77,12 +76,9 @@ final class LedgerScenarioTest implements QuorumWriter.Listener {
     assertThat(longestCommitGap).isLessThan(1050 * MILLISECOND);
   }
 
-  /** The writer fails if an entry takes 2 s, and one sync of the needed node takes 1.2 s. */
+  /** Bug 93: one sync of the needed node takes 1.2 s, and an entry can wait for two. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 93: one dead and one slow queue node delay a commit by over 2 s",
-      withExceptions = AssertionError.class)
-  void commitsWithinTwoSecondsWhenANodeWithVerySlowSyncsBecomesNeeded() {
+  void writerSurvivesWhenANodeWithVerySlowSyncsBecomesNeeded() {
     simulation.nodes.get(2).extraSyncTime = 1200 * MILLISECOND;
     simulation.runFor(3 * SECOND);
     if (failure != null || committedCount == 0) {

@@ -1,0 +1,86 @@
+# One design for admission and scheduling
+
+## Problem
+
+A model tester's stress runs showed that one client could delay all others, that sustained overload was served at latencies near the timeout, and that writes then ended with unknown outcomes.
+Each limiter counted frames, calls or bytes of one partition. None knew who had sent the work, and few knew how long it waited.
+
+All real runs below are single ones, on a shared 32-core machine with a load average of 50 to 160, unless they say otherwise. "Before" is 6d720355. The **small cluster** is one site with two storage nodes of one shard each.
+
+## The design
+
+Work waits in three places, and each has one mechanism.
+
+| Where it waits | Mechanism | It replaces |
+| --- | --- | --- |
+| For the shard's thread | `FairScheduler` gives turns by cost to identities, and then to connections. A backlog stays in its own connection | 256 frames per turn |
+| In a connection | The sender measures that queue, and refuses the excess: `QueueThrottle` in the Java client, `PipelineWindow` for Redis | The client's rule that refused all calls or none |
+| For a commit, a disk read or another site | A `LatencyWindow` bounds the work that can no longer be refused. The rest waits in a `CallQueue`, by client | `LoadLimiter`, `ForwardLimiter` and its probes, the budgets of `PendingRequests` |
+
+Limits on memory remain, as a last resort. They are pooled per shard (`SharedPool`), with a guaranteed part for each leader.
+
+Every queue follows one rule. A burst cannot be told from the start of an overload, so it is admitted. Only when requests keep arriving behind a queue that advances too slowly does the queue become short.
+**The price is the onset:** for the first second or two of an overload, accepted requests wait up to about 0.5 s.
+
+## Sharing the thread
+
+| Option | Verdict |
+| --- | --- |
+| Measure each turn with a clock | Not built. Most of a write's work follows its turn, and a preemption would be charged to whoever was running |
+| **Estimated costs by kind and bytes** | Built. A read costs two additions. A cold JVM or TLS makes the passes longer than planned |
+| The server reads ahead, and sheds by age | Not built. 250 ms of reads are 18 MB per connection, and at ten times capacity even refusals of 0.1 us take a quarter of the thread |
+| The client keeps a window | Not built. Whatever comes first in each batch takes it, so writes would starve |
+| **The client refuses at random, by the predicted delay** | Built. My first version updated that prediction after each request. At ten times capacity in a model, the second half of each batch then got 44% instead of 50% |
+
+I first charged a write 8 us. A pass then admitted 140 writes and applied 128, so the backlog formed behind the scheduler, and the other client's reads had a median of 5 ms. The charge is now 16 us.
+
+Clients without an identity are grouped by host and protocol. As equals, 16 HTTP connections would leave three Java clients a sixth of the shard.
+
+## Redis pipelines
+
+1,000 connections with 200 commands each are more than a shard serves within the 1.8 s that a reply may take. All pipelines advanced together, so nearly every write timed out. Now 4,096 writes run, the oldest pipeline first, and one that is too old is refused whole.
+The clients resend at once, so the node must still parse and answer 200,000 commands per timeout. That is the limit of this case. Refusing at 1.3 s gave 60% of the control's rate, against 0% before, so the margin now follows the measured latency.
+
+Serving the newest pipeline first needs as many refusals, and would serve the same connections for ever. It was not built.
+
+## Windows and queues
+
+The limit is a floor plus what the stage completes within a target latency. It needs no estimate of the unloaded latency, which on a shared disk would include the other shards' queues and so drift upwards.
+
+- A window that grew on the first fast replies of a burst sent 28 writes too many to a simulated slow master. Growth now counts the amount with which each sample was taken.
+- With a floor of 256 forwarded writes, a master that takes 50 a second gave unknown outcomes. With 64 it gave 9 of 600, and with 48 none. I chose that floor on this test.
+- A batch of remote reads that waited 700 ms behind forwarded writes was given up, and its reads were forwarded singly, which took half of the master from the writes. A batch now waits while earlier replies arrive.
+- The wait for a stall does not count as a queue: the clock starts when the first call leaves. So a stall of 400 ms below capacity refuses nothing, nor does a link that is silent for 1 s.
+- `CallSchedule` keeps parked calls in slots of 10 ms, so a tick visits only those that are due.
+
+Without the probes, the simulator's random draws changed, and `SlowCatchUpScenarioTest.localWritesDoNotWaitForLiveImportsThatExceedTheApplier` failed with 540 ms against 500. It was marginal before: of eight start times, three failed (260 to 600 ms).
+I left the test alone, and lowered the imports' floor from 128 to 64 KiB and their tolerated wait from 300 to 200 ms. One of the eight then failed (200 to 520 ms), so it is still marginal.
+
+## A slow disk
+
+Three small sites shared a simulated disk: a preloaded library delayed every write to a file, in turns of 32 KiB, for 12 s of a 30 s run of `lineal bench`. No run had a wrong answer.
+
+| Load; the disk | Build | Unknown outcomes | Timeouts | Refusals | Failovers |
+| --- | --- | --- | --- | --- | --- |
+| `write-heavy.toml` at 25,000/s; a third of the normal rate | Before | 21,632 | 1,926 | 0 | 0 |
+| | After | 0 | 0 | 82,863 | 0 |
+| `peak.toml` at 60,000/s; half | Before and after | 0 | 0 | 0 | 0 |
+| The same; a quarter, or 8 MB/s for all nodes | Before | 30,670 | 80,500 | 0 | 12 |
+| | Floors of 1 MiB | 26,010 | 58,473 | 28,388 | 13 |
+| | 512 KiB, which shrink at long latencies; imports yield too | 5,827 | 28,268 | 44,694 | 8 |
+| | And the writer's timeout counts from its last commit; imports yield sooner | 3,494 | 16,744 | 55,717 | 7 |
+
+- In the first case the new build committed 439,000 writes in all and the old one 497,000, its unknown ones included. The disk was saturated in both. I suspect that the old build's long queues won more of it from the background writers.
+- **The last case is not solved.** Each journal gets under 1 MB/s, so one batch takes over 2 s, the writer fails, and reads fail during the failover. A window cannot prevent that, because the first batch is in flight before any slow sample.
+  The remedy is for a leader to stay while its queue nodes answer and no other node would do better.
+
+## Quotas
+
+A rate limit is a token bucket for each node, not for the cluster: that needs no messages, and a node's capacity is what it protects. The refusal is `OVERLOADED` with a cause, so older clients handle it. Without a limit, an identity's read pays for one counter.
+
+## What remains
+
+- `AppendBudget`, the hot-key queues and `LogSpaceLimiter` are still limits of their own. They feed the same `CallQueue`.
+- A standby's disk reads have a fixed limit of 10,000.
+- The HTTP and Redis writes of a node count as one client in a `CallQueue`, and `PipelineWindow` orders by age, not by identity.
+- A client of release 0.2 gets the fair shares, but keeps its own long queue.
