@@ -64,6 +64,7 @@ Three small sites shared a simulated disk: a preloaded library delayed every wri
 | --- | --- | --- | --- | --- | --- |
 | `write-heavy.toml` at 25,000/s; a third of the normal rate | Before | 21,632 | 1,926 | 0 | 0 |
 | | After | 0 | 0 | 82,863 | 0 |
+| | And imports may have four times the pending writes | 0 | 0 | 96,446 | 0 |
 | `peak.toml` at 60,000/s; half | Before and after | 0 | 0 | 0 | 0 |
 | The same; a quarter, or 8 MB/s for all nodes | Before | 30,670 | 80,500 | 0 | 12 |
 | | Floors of 1 MiB | 26,010 | 58,473 | 28,388 | 13 |
@@ -71,6 +72,7 @@ Three small sites shared a simulated disk: a preloaded library delayed every wri
 | | And the writer's timeout counts from its last commit; imports yield sooner | 3,494 | 16,744 | 55,717 | 7 |
 
 - In the first case the new build committed 439,000 writes in all and the old one 497,000, its unknown ones included. The disk was saturated in both. I suspect that the old build's long queues won more of it from the background writers.
+- The imports' larger share halved the lag at the end of the 12 s, from 5.4 to 2.7 s, but it was still growing. Five seconds after the disk's recovery, all latencies were normal.
 - **The last case is not solved.** Each journal gets under 1 MB/s, so one batch takes over 2 s, the writer fails, and reads fail during the failover. A window cannot prevent that, because the first batch is in flight before any slow sample.
   The remedy is for a leader to stay while its queue nodes answer and no other node would do better.
 

@@ -121,7 +121,10 @@ final class EntryPipeline {
     PendingEntry pending = unapplied.removeFirst();
     long waitNanos = runtime.getNanos() - pending.committedNanos;
     long latencyNanos = runtime.getDeadlineClockNanos() - pending.sentNanos;
-budget.releaseEntry(pending.waiters.writeBytes, pending.waiters.importBytes, Math.max(waitNanos, latencyNanos / 2));
+    budget.releaseEntry(
+        pending.waiters.writeBytes,
+        pending.waiters.importBytes,
+        Math.max(waitNanos, latencyNanos / 2));
     partition.state().getHistory().setLatestOwnRun(pending.ownMutations);
     policy.recordAnswers();
     pending.waiters.applyCallbacks.forEach(Runnable::run);
