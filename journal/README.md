@@ -99,6 +99,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Exports that lose nothing and run nothing](export-completeness.md)
 - [Ambiguous import files](import-ambiguity.md)
 - [Import speed](import-speed.md)
+- [Bulk load](bulk-load.md)
 - [Later passes of an import and of a restore](migration-passes.md)
 - [Comparing replicas under writes](verify.md)
 

@@ -36,6 +36,8 @@ import java.util.function.LongConsumer;
 public final class Restore {
   private static final Duration MAX_SITE_DELAY = Duration.ofSeconds(10);
 
+  private static final Duration PART_POLL_INTERVAL = Duration.ofMillis(500);
+
   private final LinealClient client;
   private final RestoreAdmin admin;
   private final RestorePoint point;
@@ -69,6 +71,41 @@ public final class Restore {
    */
   public Result restoreRecords(Path temporaryDirectory, boolean resume, boolean keepClosed)
       throws IOException, InterruptedException {
+    return restoreRecords(temporaryDirectory, resume, keepClosed, /* partCount= */ 1);
+  }
+
+  /**
+   * Loads a further part of a first pass. It waits until the first part has closed the cluster, and
+   * leaves the note and the opening to that one.
+   */
+  public Result restorePart(Path temporaryDirectory, int partIndex, int partCount)
+      throws IOException, InterruptedException {
+    new ScratchDirectory(temporaryDirectory).close();
+    point.verifyChecksums();
+    while (admin.fetchPhase().compareTo(RestorePhase.LOADING) < 0) {
+      onWait.accept("waiting for part 1 to check and close the cluster");
+      Thread.sleep(PART_POLL_INTERVAL);
+    }
+    RestorePass pass =
+        new RestorePass(
+            client,
+            point,
+            /* isClusterEmpty= */ true,
+            admin.fetchInactiveSites(),
+            onProgress,
+            onWait);
+    pass.loadRecords(temporaryDirectory, partIndex, partCount);
+    return new Result(
+        point.describePoint(),
+        admin.fetchGeneration(),
+        pass.getRecordCount(),
+        pass.getTombstoneCount());
+  }
+
+  /** If the pass is a bulk load, it takes the first of {@code partCount} parts. */
+  public Result restoreRecords(
+      Path temporaryDirectory, boolean resume, boolean keepClosed, int partCount)
+      throws IOException, InterruptedException {
     if (keepClosed && point.hasTime()) {
       throw new IllegalArgumentException(
           "--keep-closed excludes --time, which only the last pass can have");
@@ -86,13 +123,20 @@ public final class Restore {
       }
       // An attempt that has not closed the cluster has left nothing to continue.
       boolean isFirstPass = !resume || (phase == RestorePhase.NONE && note.isUnfinished());
+      Optional<String> obstacle =
+          partCount > 1 && phase == RestorePhase.NONE ? admin.findLoadObstacle() : Optional.empty();
+      if (obstacle.isPresent()) {
+        throw new IOException(
+            "the cluster takes no bulk load, because %s; restore without --part"
+                .formatted(obstacle.get()));
+      }
       RestorePoint remainder = isFirstPass ? startRestore(note, phase) : resumeRestore(note, phase);
       RestorePass pass =
           new RestorePass(
               client, remainder, isFirstPass, admin.fetchInactiveSites(), onProgress, onWait);
       boolean isWritten = isWritten(note, phase);
       if (!isWritten && note.isLoading()) {
-        pass.loadRecords(temporaryDirectory);
+        pass.loadRecords(temporaryDirectory, /* partIndex= */ 0, partCount);
       } else if (!isWritten) {
         runPass(pass, temporaryDirectory);
       }

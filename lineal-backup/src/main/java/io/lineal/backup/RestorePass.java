@@ -60,22 +60,26 @@ final class RestorePass implements LoadListener {
   }
 
   /** Like {@link #writeRecords}, as a bulk load into a cluster that was never written. */
-  void loadRecords(Path temporaryDirectory) throws IOException, InterruptedException {
+  void loadRecords(Path temporaryDirectory, int partIndex, int partCount)
+      throws IOException, InterruptedException {
     String input =
         List.of(
                 point.describePoint(),
                 point.getLastIncrement().computePositionDigest(),
                 masterSites)
             .toString();
-    new BulkLoad(client, new LoadPart(0, 1, BulkLoad.computeInputId(input)), this)
-        .loadRows(sink -> readRows(temporaryDirectory, sink), RestorePhase.STARTED);
+    LoadPart part = new LoadPart(partIndex, partCount, BulkLoad.computeId(input), /* inputId= */ 0);
+    new BulkLoad(client, part, this)
+        .loadRows(sink -> readRows(temporaryDirectory, part, sink), RestorePhase.STARTED);
   }
 
-  private void readRows(Path temporaryDirectory, RowSource.Sink sink) throws IOException {
+  private void readRows(Path temporaryDirectory, LoadPart part, RowSource.Sink sink)
+      throws IOException {
     recordCount = 0;
     tombstoneCount = 0;
-    point.readRecords(
+    point.readPart(
         temporaryDirectory,
+        part,
         record -> {
           countRecord(record);
           int masterSite = masterSites.get(record.getMasterSite());

@@ -1,6 +1,7 @@
 package io.lineal.backup;
 
 import io.lineal.client.VersionedRecord;
+import io.lineal.core.format.LoadPart;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a backup holds at one time, or at its end. It needs no cluster. */
@@ -192,21 +194,40 @@ public final class RestorePoint {
   }
 
   void readRecords(Path temporaryDirectory, long bucketBytes, Visitor visitor) throws IOException {
-    readEvents(temporaryDirectory, bucketBytes, visitor, (_, _) -> {});
+    readEvents(temporaryDirectory, getPartitions(0, 1), bucketBytes, visitor, (_, _) -> {});
+  }
+
+  /** Like {@link #readRecords}, for a share of the partitions. Every call has the same order. */
+  void readPart(Path temporaryDirectory, LoadPart part, Visitor visitor) throws IOException {
+    List<Integer> partitions = getPartitions(part.index(), part.count());
+    readEvents(temporaryDirectory, partitions, BUCKET_BYTES, visitor, (_, _) -> {});
+  }
+
+  private List<Integer> getPartitions(int partIndex, int partCount) {
+    int count = getManifest().partitionCount();
+    return IntStream.range(count * partIndex / partCount, count * (partIndex + 1) / partCount)
+        .boxed()
+        .toList();
   }
 
   /** Like {@link #readRecords}, for a point that may be from {@link #skipIncrements}. */
   void readChanges(Path temporaryDirectory, Visitor visitor, ChangeVisitor changeVisitor)
       throws IOException {
-    readEvents(temporaryDirectory, BUCKET_BYTES, visitor, changeVisitor);
+    readEvents(temporaryDirectory, getPartitions(0, 1), BUCKET_BYTES, visitor, changeVisitor);
   }
 
   private void readEvents(
-      Path temporaryDirectory, long bucketBytes, Visitor visitor, ChangeVisitor changeVisitor)
+      Path temporaryDirectory,
+      List<Integer> partitions,
+      long bucketBytes,
+      Visitor visitor,
+      ChangeVisitor changeVisitor)
       throws IOException {
-    for (int first = 0; first < getManifest().partitionCount(); first += GROUP_PARTITION_COUNT) {
+    for (int first = 0; first < partitions.size(); first += GROUP_PARTITION_COUNT) {
+      List<Integer> group =
+          partitions.subList(first, Math.min(first + GROUP_PARTITION_COUNT, partitions.size()));
       try (Buckets buckets = new Buckets(temporaryDirectory)) {
-        for (Path bucket : buckets.splitFiles(listGroupFiles(first), bucketBytes)) {
+        for (Path bucket : buckets.splitFiles(listGroupFiles(group), bucketBytes)) {
           RecordTable table =
               new RecordTable(
                   time == null ? Long.MAX_VALUE : time.toEpochMilli(),
@@ -239,9 +260,7 @@ public final class RestorePoint {
     return getLastIncrement().manifest();
   }
 
-  private List<Buckets.Source> listGroupFiles(int firstPartition) {
-    int endPartition =
-        Math.min(firstPartition + GROUP_PARTITION_COUNT, getManifest().partitionCount());
+  private List<Buckets.Source> listGroupFiles(List<Integer> group) {
     List<Buckets.Source> sources = new ArrayList<>();
     // A write precedes the end of its own increment and of each later one, whatever its time says.
     long maxTimeMillis = Long.MAX_VALUE;
@@ -249,7 +268,7 @@ public final class RestorePoint {
       if (increment.manifest().endMillis() != 0) {
         maxTimeMillis = Math.min(maxTimeMillis, increment.manifest().endMillis());
       }
-      for (int partition = firstPartition; partition < endPartition; partition++) {
+      for (int partition : group) {
         sources.add(
             new Buckets.Source(
                 Increment.getEventFile(increment.directory(), partition), maxTimeMillis));

@@ -61,7 +61,9 @@ final class ShareLoad implements LoadListener {
                 IntStream.range(0, driver.getSiteCount()).map(driver::toSiteId).boxed().toList())
             .toString();
     Share share = driver.getShare();
-    LoadPart part = new LoadPart(share.number() - 1, share.count(), BulkLoad.computeInputId(input));
+    LoadPart part =
+        new LoadPart(
+            share.number() - 1, share.count(), BulkLoad.computeId(input), /* inputId= */ 0);
     BulkLoad load = new BulkLoad(client, part, this);
     if (load.tryCloseCluster().isEmpty()) {
       onStart.run();

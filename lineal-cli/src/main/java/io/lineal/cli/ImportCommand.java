@@ -27,8 +27,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,8 +42,6 @@ import picocli.CommandLine.Option;
     description =
         "Insert records from JSON, JSON Lines, CSV or TSV. Keys that exist or were deleted are skipped.")
 final class ImportCommand extends TransferCommand implements BulkImporter.Listener {
-  private static final Pattern PART_PATTERN = Pattern.compile("(\\d{1,9})/(\\d{1,9})");
-
   /** A full window can wait for seconds at a cold cluster, and a retry would add to its load. */
   static final class Defaults implements IDefaultValueProvider {
     @Override
@@ -181,14 +177,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
 
   private int loadFile(LinealClient client, BulkImporter.Settings settings)
       throws IOException, InterruptedException {
-    Matcher numbers = PART_PATTERN.matcher(part == null ? "1/1" : part);
-    int number = numbers.matches() ? Integer.parseInt(numbers.group(1)) : 0;
-    int count = number == 0 ? 0 : Integer.parseInt(numbers.group(2));
-    if (number == 0 || number > count || count > LoadPart.MAX_COUNT) {
-      throw new IllegalArgumentException(
-          "--part is '%s'; expected I/N with I from 1 to N, and N up to %s"
-              .formatted(part, LoadPart.MAX_COUNT));
-    }
+    PartNumber number = PartNumber.parse(part);
     Path file = Path.of(fileName);
     BasicFileAttributes attributes =
         isStandardStream() ? null : Files.readAttributes(file, BasicFileAttributes.class);
@@ -207,7 +196,12 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
                 settings.defaultMasterSite(),
                 client.getSiteNames())
             .toString();
-    LoadPart loadPart = new LoadPart(number - 1, count, BulkLoad.computeInputId(input));
+    LoadPart loadPart =
+        new LoadPart(
+            number.index(),
+            number.count(),
+            BulkLoad.computeId("import"),
+            BulkLoad.computeId(input));
     FileLoad load =
         new FileLoad(client, file, attributes, this::createReader, loadPart, settings, this);
     load.loadRows();

@@ -47,6 +47,12 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   private boolean keepClosed;
 
   @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Run as part I of N, each on its own machine, with the same other options.")
+  private @Nullable String part;
+
+  @Option(
       names = "--temp-directory",
       paramLabel = "D",
       defaultValue = "${sys:java.io.tmpdir}",
@@ -60,14 +66,18 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
+    PartNumber number = PartNumber.parse(part);
     RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber);
-    Restore.Result result =
+    Restore restore =
         new Restore(
-                client,
-                point,
-                count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)),
-                description -> printProgress(() -> description))
-            .restoreRecords(temporaryDirectory, resume, keepClosed);
+            client,
+            point,
+            count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)),
+            description -> printProgress(() -> description));
+    Restore.Result result =
+        number.index() == 0
+            ? restore.restoreRecords(temporaryDirectory, resume, keepClosed, number.count())
+            : restore.restorePart(temporaryDirectory, number.index(), number.count());
     printResult(
         result,
         List.of(

@@ -13,9 +13,14 @@ import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.LoadResult.Outcome;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.RowRanges;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.partition.LoadState;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +163,34 @@ class BulkLoadScenarioTest {
   }
 
   @Test
+  void feedFromBeforeTheLoadGetsTheRowsBySnapshot() {
+    Load load = new Load();
+
+    load.checkLoaded(load.startLoaders(2));
+
+    load.earlyFeed.checkContents();
+  }
+
+  @Test
+  void loadedRecordsSurviveATakeoverOfTheirOriginAndTheirTombstonesArePurged() {
+    Load load = new Load();
+    List<SimulatedLoader> loaders = load.startLoaders(1);
+    load.waitUntil(load::isOpen);
+    loaders.forEach(SimulatedLoader::stop);
+    Key deleted = load.cluster.timelines.getKeys().iterator().next();
+    load.awaitVersion(
+        load.write(1, deleted, Operation.DELETE, Bytes.EMPTY, WriteRequest.AUTOMATIC_MASTER));
+    load.liveness.checkTombstonesRemoved();
+
+    load.cluster.getNodes(0).forEach(Node::crash);
+    load.cluster.setActive(0, false);
+    load.cluster.takeoverOperator.orderTakeover(1, SiteSet.EMPTY.with(0));
+    load.waitUntil(() -> load.cluster.timelines.takeoverChecker.isTakenOver(0));
+
+    load.checkLoaded(loaders);
+  }
+
+  @Test
   void refusesAnotherInputForAPartAfterEveryNodeHasCrashed() {
     Load load = new Load();
     SimulatedLoader loader = load.createLoader(0, 2, /* inputId= */ 1).registerRows();
@@ -176,7 +209,7 @@ class BulkLoadScenarioTest {
   @Test
   void refusesMalformedRowsAndOrdinaryWrites() {
     Load load = new Load();
-    LoadPart part = new LoadPart(0, 1, 1);
+    LoadPart part = new LoadPart(0, 1, 0, 1);
     ByteSink rows = new ByteSink(0).put(new byte[40]);
     List<Status> statuses = new ArrayList<>();
 
@@ -212,6 +245,8 @@ class BulkLoadScenarioTest {
 
   /** A cluster that has started a load. */
   private static final class Load extends ScriptedScenario {
+    private final FeedConsumer earlyFeed = new FeedConsumer(cluster);
+
     private Load() {
       this(new Environment(1), /* drawsRates= */ false);
     }
@@ -220,11 +255,14 @@ class BulkLoadScenarioTest {
       super(
           environment,
           createConfiguration(
-              /* importsByValue= */ true,
-              /* retentionBytes= */ 1 << 20,
-              /* maxLogBytes= */ 1 << 30,
-              drawsRates ? FaultRates.draw(environment) : FaultRates.NONE));
+                  /* importsByValue= */ true,
+                  /* retentionBytes= */ 1 << 20,
+                  /* maxLogBytes= */ 1 << 30,
+                  drawsRates ? FaultRates.draw(environment) : FaultRates.NONE)
+              .withTombstoneRetention(Duration.ofSeconds(30)));
       liveness.checkConvergence();
+      earlyFeed.schedulePull();
+      environment.loop.runFor(2 * SECOND);
       advancePhase(new SiteCommand.CloseForRestore(), RestorePhase.CLOSING);
       advancePhase(new SiteCommand.StartLoad(), RestorePhase.LOADING);
       environment.loop.runFor(SECOND);
@@ -262,7 +300,8 @@ class BulkLoadScenarioTest {
                 Key.of("key" + environment.random.nextInt(KEY_COUNT)),
                 new Version(1, environment.random.nextInt(3), true, fields, 0, Version.NEVER)));
       }
-      return new SimulatedLoader(cluster, new LoadPart(index, count, inputId), rows);
+      return new SimulatedLoader(
+          cluster, new LoadPart(index, count, /* loadId= */ 0, inputId), rows);
     }
 
     private List<SimulatedLoader> startLoaders(int count) {

@@ -120,7 +120,7 @@ final class FeedConsumer {
     List<Commit> commits =
         cluster.timelines.getKeys().stream()
             .map(key -> cluster.timelines.getTimeline(key).getLatest())
-            .filter(commit -> commit.previous != null)
+            .filter(commit -> commit.previous != null && !cluster.timelines.isLoadPending())
             .toList();
     FeedSource.Pull pull =
         new FeedSource.Pull(

@@ -49,6 +49,7 @@ final class Timelines {
   private final List<Membership> memberships;
   private final Set<Integer> salvagedSites = new HashSet<>();
   private final Set<Long> versionOffsets = new HashSet<>();
+  private boolean loadPending;
 
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
@@ -71,10 +72,19 @@ final class Timelines {
 
   /** L2: makes a row of a bulk load its key's first version. */
   void registerRow(Key key, Version version, int origin, long sequence) {
-    Commit commit = new Commit(version, Commit.NEVER_EXISTED, origin, sequence, 0, 0, null);
+    long nanos = environment.loop.getNanos();
+    long millis = Configuration.getWallOriginMillis(origin) + nanos / MILLISECOND;
+    Commit commit =
+        new Commit(version, Commit.NEVER_EXISTED, origin, sequence, millis, nanos, null);
     commit.ids.add(new Commit.MutationId(origin, sequence, origin));
     getTimeline(key).extend(commit);
+    loadPending = true;
     IntStream.range(0, siteCount).forEach(site -> getTimeline(key).recordLoaded(site));
+  }
+
+  /** L4: returns true if rows are registered, which no log has committed the end of yet. */
+  boolean isLoadPending() {
+    return loadPending;
   }
 
   Write getWrite(long writeId) {
@@ -217,6 +227,7 @@ final class Timelines {
 
   private void recordChange(int site, Member member, Change change) {
     if (change.raisesCursor()) {
+      loadPending &= change.getKind() != Change.Kind.LOAD_END;
       environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());
       environment.count(Coverage.CHECKPOINT_COPY);
       return;

@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 public record LoadBatch(LoadPart part, RowRanges.Range range, boolean endsLoad, byte[] bytes) {
   private static final int FORMAT_VERSION = 1;
-  public static final int HEADER_BYTES = 30;
+  public static final int HEADER_BYTES = 38;
 
   public static LoadBatch create(LoadPart part, RowRanges.Range range, ByteSink rows) {
     return create(part, range, /* endsLoad= */ false, rows);

@@ -6,9 +6,10 @@ import java.nio.ByteBuffer;
 /**
  * L2: one loader's share of a bulk load. The parts divide the row numbers equally.
  *
+ * @param loadId a hash of what all parts must agree on, such as the time to which they restore
  * @param inputId L3: a hash of everything that determines the part's rows and their order
  */
-public record LoadPart(int index, int count, long inputId) {
+public record LoadPart(int index, int count, long loadId, long inputId) {
   public static final int MAX_COUNT = 1024;
   public static final long ROW_NUMBER_COUNT = 1L << 40;
 
@@ -18,11 +19,11 @@ public record LoadPart(int index, int count, long inputId) {
   }
 
   static LoadPart read(ByteBuffer input) {
-    return new LoadPart(input.getShort(), input.getShort(), input.getLong());
+    return new LoadPart(input.getShort(), input.getShort(), input.getLong(), input.getLong());
   }
 
   void write(ByteSink output) {
-    output.putShort(index).putShort(count).putLong(inputId);
+    output.putShort(index).putShort(count).putLong(loadId).putLong(inputId);
   }
 
   public static RowRanges.Range computeRange(int index, int count) {
@@ -39,8 +40,12 @@ public record LoadPart(int index, int count, long inputId) {
     return (int) (((rowNumber + 1) * count - 1) / ROW_NUMBER_COUNT);
   }
 
-  /** Returns true if the two could give one row number to different rows. */
+  /**
+   * Returns true if the two are of different loads, or could give a row number to different rows.
+   */
   public boolean conflictsWith(LoadPart other) {
-    return count != other.count || (index == other.index && inputId != other.inputId);
+    return count != other.count
+        || loadId != other.loadId
+        || (index == other.index && inputId != other.inputId);
   }
 }

@@ -38,7 +38,7 @@ class LoadFormatTest {
   void partsDivideAllRowNumbers(@ForAll @IntRange(min = 1, max = LoadPart.MAX_COUNT) int count) {
     RowRanges rows = RowRanges.EMPTY;
     for (int index = 0; index < count; index++) {
-      LoadPart part = new LoadPart(index, count, 0);
+      LoadPart part = new LoadPart(index, count, 0, 0);
       assertThat(part.findIndexOf(part.getRange().first())).isEqualTo(index);
       assertThat(part.findIndexOf(part.getRange().end() - 1)).isEqualTo(index);
       rows = rows.with(part.getRange());

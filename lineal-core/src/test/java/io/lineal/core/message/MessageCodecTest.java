@@ -93,7 +93,7 @@ class MessageCodecTest {
             drawLong(),
             random.nextBoolean(),
             LoadBatch.create(
-                new LoadPart(0, 3, drawLong()),
+                new LoadPart(0, 3, drawLong(), drawLong()),
                 new RowRanges.Range(1, 9),
                 new ByteSink(0).put(drawBytes()))),
         new Message.LoadReply(

@@ -36,8 +36,8 @@ public final class BulkLoad {
     this.listener = listener;
   }
 
-  /** L3: {@code description} must differ whenever the rows or their order may. */
-  public static long computeInputId(String description) {
+  /** L3: {@code description} must differ whenever what the ID stands for may. */
+  public static long computeId(String description) {
     return Hashing.komihash5_0().hashCharsToLong(description);
   }
 
