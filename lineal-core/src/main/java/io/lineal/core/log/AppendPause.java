@@ -23,7 +23,7 @@ final class AppendPause {
    * H6: how long a steady leader's first import waits for an entry that is needed anyway. Its shard
    * has many logs, which each get few changes, so its cost follows the number of entries.
    */
-  private static final long SPARSE_IMPORT_DELAY_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long SPARSE_IMPORT_DELAY_NANOS = Duration.ofMillis(60).toNanos();
 
   private final ShardPacer pacer;
   private final long intervalNanos;

@@ -39,10 +39,15 @@ final class BulkFlow {
     return true;
   }
 
+  /** Returns true from the load at which the window grows. */
+  boolean isHalfUsed(long inFlightBytes) {
+    return inFlightBytes >= window.getBytes() / 2;
+  }
+
   void recordMessage(long byteCount, long inFlightBytes) {
     lastMessageBytes = byteCount;
     lastMessageNanos = clockNanos.getAsLong();
-    if (inFlightBytes + byteCount >= window.getBytes() / 2) {
+    if (isHalfUsed(inFlightBytes + byteCount)) {
       window.markUsed();
     }
   }

@@ -299,11 +299,21 @@ public final class Replication {
   /** H6: returns true if this steady leader must tick in the current period. */
   public boolean needsTick() {
     for (RemoteSite site : sites) {
-      if (site.needsTick() || site.isStatusAwaited()) {
+      if (site.needsTick()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** H6: exchanges statuses with the sites whose acknowledgement a stream needs, without a tick. */
+  public void poll() {
+    for (RemoteSite site : sites) {
+      if (site.isStatusAwaited()) {
+        site.tick();
+        sendStatus(site);
+      }
+    }
   }
 
   /** H6: asks the steady leaders of the other sites for their progress. */

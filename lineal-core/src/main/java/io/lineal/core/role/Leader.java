@@ -191,6 +191,7 @@ public final class Leader implements Role, Appender.Listener {
   @Override
   public void poll() {
     standbys.sendCommits();
+    replication.poll();
     if (router.needsTick()) {
       router.tick();
     }
