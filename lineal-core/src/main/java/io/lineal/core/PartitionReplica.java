@@ -258,6 +258,10 @@ public final class PartitionReplica implements Replica {
     if (stopped) {
       return;
     }
+    if (isOnlyForRole(message)) {
+      role.handleMessage(node, message);
+      return;
+    }
     if (message instanceof Message.CopyPage page) {
       copyReceiver.handlePage(page);
     } else if (message instanceof Message.LoadRequest request) {
@@ -282,6 +286,17 @@ public final class PartitionReplica implements Replica {
     if (message instanceof Message.DigestRequest request) {
       partition.runAfterSubmitted(() -> partition.repairer().handleDigestRequest(node, request));
     }
+  }
+
+  /** Returns true for the frequent messages, which then touch none of the other parts. */
+  private static boolean isOnlyForRole(Message message) {
+    return message instanceof Message.Push
+        || message instanceof Message.Commit
+        || message instanceof Message.StreamBatch
+        || message instanceof Message.Forward
+        || message instanceof Message.ForwardReply
+        || message instanceof Message.ChangesRequest
+        || message instanceof Message.ChangesReply;
   }
 
   @Override

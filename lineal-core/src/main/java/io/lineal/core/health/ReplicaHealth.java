@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHealth.class);
 
+  /** H6: a steady replica notices a full cache or a stalled write up to 150 ms later. */
+  private static final int PERIODS_PER_STORE_CHECK = 4;
+
   private static final long LEADER_ISOLATION_NANOS = Duration.ofMillis(250).toNanos();
 
   // A standby learns of another site's new leader later than its own leader does.
@@ -78,7 +81,9 @@ public final class ReplicaHealth {
 
   /** Runs in each period. H6: returns true if a steady replica must tick in it. */
   public boolean poll() {
-    storeMonitor.tick();
+    if (runtime.ticks().isCheckDue(PERIODS_PER_STORE_CHECK) || storeMonitor.isObserving()) {
+      storeMonitor.tick();
+    }
     siteContacts.renewContacts();
     return isStoreImpaired() || !log.isMajorityReachable() || siteContacts.needsTick();
   }

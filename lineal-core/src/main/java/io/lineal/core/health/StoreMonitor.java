@@ -72,6 +72,11 @@ final class StoreMonitor {
     return impairment;
   }
 
+  /** Returns true while a load or a full cache is being timed. */
+  boolean isObserving() {
+    return !loadGroups.isEmpty() || fullSample != null;
+  }
+
   ReadProbe getReadProbe() {
     return readProbe;
   }

@@ -12,13 +12,16 @@ public final class SteadyPolicy {
 
   private static final long LOCAL_SILENCE_NANOS = 2 * ShardTicker.PERIOD_NANOS;
 
-  /** Acknowledgements and checkpoints follow ticks, so one is due after this many bytes. */
-  private static final long MAX_BYTES_PER_TICK = 128 << 10;
+  /**
+   * A replica that applies this much in one period is not steady. Acknowledgements and checkpoints
+   * follow ticks, so one is due after twice as much in any case.
+   */
+  private static final long MAX_PERIOD_BYTES = 128 << 10;
 
   private final ReplicaRuntime runtime;
   private final TickSchedule ticks;
   private final PartitionState state;
-  private final long bytesPerTick;
+  private final long maxPeriodBytes;
   private List<Integer> localNodes = List.of();
   private long tickAppliedBytes;
   private long periodAppliedBytes;
@@ -30,17 +33,17 @@ public final class SteadyPolicy {
     ReplicaSettings settings = runtime.settings();
     long limitBytes =
         Math.min(settings.memoryLimits().totalBytes(), settings.getLogLimits().checkpointBytes());
-    this.bytesPerTick = Math.clamp(limitBytes / 32, 1, MAX_BYTES_PER_TICK);
+    this.maxPeriodBytes = Math.clamp(limitBytes / 32, 1, MAX_PERIOD_BYTES);
   }
 
   /** Runs in each period. Returns true if a steady replica must tick in it. */
   public boolean poll() {
-    if (state.getAppliedBytes() - periodAppliedBytes >= bytesPerTick) {
+    if (state.getAppliedBytes() - periodAppliedBytes >= maxPeriodBytes) {
       ticks.wake();
     }
     periodAppliedBytes = state.getAppliedBytes();
     return ticks.isSteady()
-        && (periodAppliedBytes - tickAppliedBytes >= bytesPerTick || isLocalPeerAwake());
+        && (periodAppliedBytes - tickAppliedBytes >= 2 * maxPeriodBytes || isLocalPeerAwake());
   }
 
   /** Runs last in each tick. {@code isRoleSteady} includes the replica's health. */

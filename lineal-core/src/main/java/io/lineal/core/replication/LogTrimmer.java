@@ -30,7 +30,7 @@ final class LogTrimmer {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-  
+
   /** H6: a search reads about ten entries, whatever the rate of the log. */
   private static final long STEADY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -161,7 +161,10 @@ final class LogTrimmer {
         computeStoredBytes() >= runtime.settings().getLogLimits().maxBytes()
             || isSpaceLow()
             || backlogLimit.isReached(commitLog.getEntryOverheadBytes()));
-    long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : runtime.ticks().isSteady() ? STEADY_INTERVAL_NANOS : INTERVAL_NANOS;
+    long intervalNanos =
+        isNearlyFull()
+            ? URGENT_INTERVAL_NANOS
+            : runtime.ticks().isSteady() ? STEADY_INTERVAL_NANOS : INTERVAL_NANOS;
     if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
       return;
     }

@@ -120,8 +120,7 @@ final class OutboundStream {
     }
     // A closed pacer alone is no backlog, since it delays a mutation by only one task.
     backlogged = hasUnsentMutations() && (pacer.isOpen() || !isWindowOpen());
-    if (backlogged
-        || subscriber.getStreamFlow().isHalfUsed(inFlight.getUnacknowledgedBytes())) {
+    if (backlogged || subscriber.getStreamFlow().isHalfUsed(inFlight.getUnacknowledgedBytes())) {
       subscriber.awaitStatus();
     }
   }

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class Leader implements Role, Appender.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
 
+  /** H6: a steady leader repeats or fails a waiting call up to 50 ms later. */
+  private static final int PERIODS_PER_ROUTER_TICK = 2;
+
   private final RoleContext context;
   private final Partition partition;
   private final ReplicaRuntime runtime;
@@ -192,7 +195,7 @@ public final class Leader implements Role, Appender.Listener {
   public void poll() {
     standbys.sendCommits();
     replication.poll();
-    if (router.needsTick()) {
+    if (runtime.ticks().isCheckDue(PERIODS_PER_ROUTER_TICK) && router.needsTick()) {
       router.tick();
     }
     if (router.isAwaitingSites()) {

@@ -84,6 +84,11 @@ public final class TickSchedule {
         || scheduler.getNanos() - tickNanos >= MAX_TICK_INTERVAL_NANOS;
   }
 
+  /** Returns true in one of {@code periodCount} periods, or in all if the replica is not steady. */
+  public boolean isCheckDue(int periodCount) {
+    return !steady || periodIndex % periodCount == 0;
+  }
+
   /** Returns true in one period per second. */
   public boolean isOwnPeriod() {
     return periodIndex == 0;
