@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -60,6 +61,28 @@ class LargeRecordScenarioTest extends ScriptedScenario {
 
     submitUpdates(100);
     assertThat(replies).containsOnly(Status.OK);
+  }
+
+  @Test
+  void waitingWritesAreLimitedAndDoNotBlockReads() {
+    for (int index = 0; index < 40; index++) {
+      submitUpdate(
+          0,
+          Key.of("user" + index),
+          encodeLargeField(RECORD_BYTES),
+          reply -> replies.add(reply.status()));
+    }
+    List<Status> readStatuses = new ArrayList<>();
+    cluster.replyChecker.submitRead(
+        cluster.selectLeader(0),
+        new ReadRequest(0, KEY, environment.loop.getNanos() + TIMEOUT, ReadLevel.LATEST, 0),
+        reply -> readStatuses.add(reply.status()));
+    waitUntil(() -> replies.size() == 40 && readStatuses.size() == 1);
+
+    assertThat(Collections.frequency(replies, Status.OK))
+        .isBetween(1, MEMORY_BYTES / 4 / RECORD_BYTES + 1);
+    assertThat(replies).containsOnly(Status.OK, Status.OVERLOADED);
+    assertThat(readStatuses).containsOnly(Status.OK);
   }
 
   @Test

@@ -2,11 +2,13 @@ package io.lineal.core.request;
 
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
 import io.lineal.core.request.ShardCapacity.Resource;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * O7: bounds the calls that are forwarded to one site and have not ended. Without a bound, those
@@ -31,6 +33,10 @@ final class ForwardWindows {
   private final Window reads;
 
   private final Window writes;
+
+  /** Writes that can wait for a third site, which must not slow the others. */
+  private final Window multiSiteWrites;
+
   private long sentCount;
   private long answeredNumber;
   private long replyNanos;
@@ -38,8 +44,10 @@ final class ForwardWindows {
   final class Window {
     private final LatencyWindow limit;
     private final CallQueue queue;
+    private final LongSupplier roundTripNanos;
 
-    private Window(PendingCalls calls, Resource resource) {
+    private Window(PendingCalls calls, Resource resource, LongSupplier roundTripNanos) {
+      this.roundTripNanos = roundTripNanos;
       this.limit =
           new LatencyWindow(
               calls.getCapacity().openShare(resource), SHARD_FLOOR_COUNT, MIN_FLOOR_COUNT);
@@ -49,7 +57,7 @@ final class ForwardWindows {
 
     void finishCall(Call call, Status status, long nowNanos) {
       long latencyNanos = nowNanos - call.forwardNanos;
-      long targetNanos = site.getRoundTripNanos() * 3 / 2 + TARGET_MARGIN_NANOS;
+      long targetNanos = roundTripNanos.getAsLong() * 3 / 2 + TARGET_MARGIN_NANOS;
       if (status == Status.OK || latencyNanos > targetNanos) {
         limit.finishWork(1, call.forwardCount, latencyNanos, targetNanos);
         queue.recordLatency(latencyNanos);
@@ -60,17 +68,21 @@ final class ForwardWindows {
     }
   }
 
-  ForwardWindows(ReplicaRuntime runtime, RemoteSite site, PendingCalls calls) {
+  ForwardWindows(
+      ReplicaRuntime runtime, Replication replication, RemoteSite site, PendingCalls calls) {
 
     this.site = site;
-    this.reads = new Window(calls, Resource.FORWARDED_READ_WINDOW);
-    this.writes = new Window(calls, Resource.FORWARDED_WRITE_WINDOW);
+    this.reads = new Window(calls, Resource.FORWARDED_READ_WINDOW, site::getRoundTripNanos);
+    this.writes = new Window(calls, Resource.FORWARDED_WRITE_WINDOW, site::getRoundTripNanos);
+    this.multiSiteWrites =
+        new Window(
+            calls, Resource.FORWARDED_MULTI_SITE_WINDOW, () -> estimateMultiSiteNanos(replication));
     this.replyNanos = runtime.getNanos() - STALL_NANOS;
   }
 
   /** Returns true if {@code call} may be sent. Otherwise it is routed again or refused later. */
   boolean admitOrEnqueue(Call call, long nowNanos) {
-    Window window = call.request instanceof WriteRequest ? writes : reads;
+    Window window = selectWindow(call);
     if (!window.queue.admitOrEnqueue(call)) {
       return false;
     }
@@ -83,6 +95,25 @@ final class ForwardWindows {
   void tick() {
     reads.queue.resumeCalls();
     writes.queue.resumeCalls();
+    multiSiteWrites.queue.resumeCalls();
+  }
+
+  private Window selectWindow(Call call) {
+    if (!(call.request instanceof WriteRequest write)) {
+      return reads;
+    }
+    return write.siteCount() > 1 || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
+        ? multiSiteWrites
+        : writes;
+  }
+
+  /** The master's round trip to any site is at most that through this site. */
+  private long estimateMultiSiteNanos(Replication replication) {
+    long maxNanos = 0;
+    for (RemoteSite other : replication.getSites()) {
+      maxNanos = Math.max(maxNanos, other.getRoundTripNanos());
+    }
+    return 2 * site.getRoundTripNanos() + maxNanos;
   }
 
   /** Counts an attempt that is sent, and returns its number for {@link #isQueued}. */

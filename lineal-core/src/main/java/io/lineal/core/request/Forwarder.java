@@ -71,7 +71,7 @@ final class Forwarder {
   ForwardWindows getWindows(int site) {
     ForwardWindows windows = windowsBySite[site];
     if (windows == null) {
-      windows = new ForwardWindows(runtime, replication.getSite(site), calls);
+      windows = new ForwardWindows(runtime, replication, replication.getSite(site), calls);
       windowsBySite[site] = windows;
     }
     return windows;

@@ -18,7 +18,8 @@ final class ShardCapacity {
     WRITE_WINDOW,
     LOAD_WINDOW,
     FORWARDED_READ_WINDOW,
-    FORWARDED_WRITE_WINDOW
+    FORWARDED_WRITE_WINDOW,
+    FORWARDED_MULTI_SITE_WINDOW
   }
 
   private static final class Pools {
