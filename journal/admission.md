@@ -34,6 +34,8 @@ Every queue follows one rule. A burst cannot be told from the start of an overlo
 
 I first charged a write 8 us. A pass then admitted 140 writes and applied 128, so the backlog formed behind the scheduler, and the other client's reads had a median of 5 ms. The charge is now 16 us.
 
+The throttle first took any gap above 100 ms between two pongs for a pause. With 1 MB reads, pongs are seconds apart, so it overestimated the rate, and the reader alternated between a flood and 3 s of refusals. It now subtracts only silence.
+
 Clients without an identity are grouped by host and protocol. As equals, 16 HTTP connections would leave three Java clients a sixth of the shard.
 
 ## Redis pipelines
@@ -51,6 +53,7 @@ The limit is a floor plus what the stage completes within a target latency. It n
 - With a floor of 256 forwarded writes, a master that takes 50 a second gave unknown outcomes. With 64 it gave 9 of 600, and with 48 none. I chose that floor on this test.
 - A batch of remote reads that waited 700 ms behind forwarded writes was given up, and its reads were forwarded singly, which took half of the master from the writes. A batch now waits while earlier replies arrive.
 - The wait for a stall does not count as a queue: the clock starts when the first call leaves. So a stall of 400 ms below capacity refuses nothing, nor does a link that is silent for 1 s.
+- A model tester found that forwarded writes for three sites, waiting for a slow third one, shrank the window of all writes to that master: 1,532 of 1,600 plain ones were refused. They now have their own (`ForwardWindowScenarioTest`).
 - `CallSchedule` keeps parked calls in slots of 10 ms, so a tick visits only those that are due.
 
 Without the probes, the simulator's random draws changed, and `SlowCatchUpScenarioTest.localWritesDoNotWaitForLiveImportsThatExceedTheApplier` failed with 540 ms against 500. It was marginal before: of eight start times, three failed (260 to 600 ms).

@@ -31,7 +31,7 @@ These are simulated bursts of 0.2 s:
 That fix caused a regression, which a model tester showed on real processes: after a link had stalled for 1 s, 251 to 688 of 1,900 writes to an idle master got `OVERLOADED`. The silence counted as the probes' delay, so the held writes were refused at the heal.
 A probe's age then started anew when a status ended a silence, and the tester's case had no refusal. A script in the simulator did not show it.
 
-[Windows](../admission.md#windows-and-queues) have since replaced the probes. `CallQueueTest.stallBelowTheCapacityCausesNoRefusal` has the stall, and `WriteBurstScenarioTest.writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout` passes.
+[Windows](../admission.md#windows-and-queues) have since replaced the probes. `ForwardWindowScenarioTest.stallOfTheLinkCausesNoRefusal` has the stall, and `WriteBurstScenarioTest.writesBeyondTheCapacityAreRefusedWithinTheDefaultTimeout` passes.
 A master that cannot take 48 writes within their timeout still gives unknown outcomes. The table and the cost below are of the probes.
 
 **Cost.** A large burst on an idle link takes further round trips, and some refused writes would have succeeded. Two imports of 150,000 rows into three sites took 8.9 and 6.7 s, against 6.4 and 5.5 s before, at a load average of about 75.

@@ -158,7 +158,7 @@ final class Connection {
   void checkHealth(long nowNanos) {
     boolean received = receivedSinceCheck;
     receivedSinceCheck = false;
-    throttle.checkOverload(nowNanos);
+    throttle.checkOverload(nowNanos, received);
     unreadableCheckCount = siteUnreadable ? unreadableCheckCount + 1 : 0;
     if (channel == null) {
       connectAfterDelay(IDLE_RECONNECT_DELAY_NANOS);

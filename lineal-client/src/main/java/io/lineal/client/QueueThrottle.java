@@ -53,6 +53,9 @@ final class QueueThrottle {
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long queueNanos;
 
+  /** The pauses of the server since the last pong, which say nothing about its rate. */
+  private long silentNanos;
+
   /** Decaying sums, whose ratio is the server's time for one request. */
   private double busyNanos;
 
@@ -72,6 +75,7 @@ final class QueueThrottle {
     readCount = sentCount;
     pingedCount = sentCount;
     minRoundTripNanos = Long.MAX_VALUE;
+    silentNanos = 0;
     busyNanos = 0;
     servedCount = 0;
     predictedDelayNanos = 0;
@@ -109,12 +113,11 @@ final class QueueThrottle {
       return false;
     }
     long roundTripNanos = nowNanos - ping.sentNanos();
-    // A long gap is a pause of the server, and not its rate.
-    long gapNanos =
-        Math.min(
-            busyNanos == 0 ? roundTripNanos : Math.min(roundTripNanos, nowNanos - pongNanos),
-            RATE_HORIZON_NANOS / 2);
-    double weight = 1 - (double) gapNanos / RATE_HORIZON_NANOS;
+    long elapsedNanos =
+        busyNanos == 0 ? roundTripNanos : Math.min(roundTripNanos, nowNanos - pongNanos);
+    long gapNanos = Math.max(elapsedNanos - silentNanos, 0);
+    silentNanos = 0;
+    double weight = (double) RATE_HORIZON_NANOS / (double) (RATE_HORIZON_NANOS + gapNanos);
     busyNanos = busyNanos * weight + (double) gapNanos;
     servedCount = servedCount * weight + (double) (ping.requestCount() - readCount);
     readCount = ping.requestCount();
@@ -127,8 +130,19 @@ final class QueueThrottle {
     return ping.isProbe();
   }
 
-  /** Ends an overload whose queue has gone, or whose server is silent. */
-  void checkOverload(long nowNanos) {
+  /**
+   * Ends an overload whose queue has gone, or whose server is silent.
+   *
+   * @param received true if any bytes have arrived since the last check
+   */
+  void checkOverload(long nowNanos, boolean received) {
+    Ping oldest = pings.peek();
+    if (oldest != null && !received) {
+      silentNanos += MILLISECONDS.toNanos(Connection.CHECK_INTERVAL_MILLIS);
+    } else if (oldest != null
+        && nowNanos - oldest.sentNanos() - minRoundTripNanos >= MIN_TARGET_NANOS) {
+      queueNanos = nowNanos;
+    }
     if (overloaded && nowNanos - queueNanos > OVERLOAD_HOLD_NANOS) {
       overloaded = false;
     }

@@ -47,6 +47,14 @@ class QueueThrottleTest {
     assertThat(refusedCount).isZero();
   }
 
+  /** Pongs are then seconds apart at first, as with reads of large records. */
+  @Test
+  void queueOfASlowServerStaysShortAfterTheOnset() {
+    run(12_000, 30, 1);
+    run(4000, 30, 1);
+    assertThat(delays).hasSize(4000).allMatch(nanos -> nanos < 100 * MILLISECOND);
+  }
+
   @Test
   void burstIsAdmittedWhole() {
     run(20, 50 * CAPACITY, CAPACITY);
@@ -70,7 +78,7 @@ class QueueThrottleTest {
     for (int step = 0; step < millis; step++) {
       nowNanos += MILLISECOND;
       if (nowNanos % (Connection.CHECK_INTERVAL_MILLIS * MILLISECOND) == 0) {
-        throttle.checkOverload(nowNanos);
+        throttle.checkOverload(nowNanos, /* received= */ servedCount > 0);
         if (probeCount == 0 || servedCount > 0) {
           probeCount++;
           sendPing(true);
