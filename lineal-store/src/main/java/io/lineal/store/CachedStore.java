@@ -320,7 +320,7 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public boolean isFull() {
-    return (cache.getDirtyBytes() > 0 && isAbove(1)) || log.isOverfull();
+    return (evictor.isActive() && cache.getDirtyBytes() > 0 && isAbove(1)) || log.isOverfull();
   }
 
   @Override

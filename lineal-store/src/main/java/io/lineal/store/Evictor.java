@@ -44,6 +44,11 @@ final class Evictor {
     }
   }
 
+  /** Returns false if the cache was below its target when it last grew, or its capacity shrank. */
+  boolean isActive() {
+    return stepScheduled;
+  }
+
   private void runStep() {
     for (int cost = 0; cost < MAX_STEP_COST && isAbove.test(TARGET_FRACTION); cost++) {
       if (!writeBack.canWrite() && !isAbove.test(1)) {

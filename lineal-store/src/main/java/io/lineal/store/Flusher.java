@@ -30,6 +30,12 @@ final class Flusher {
 
   private static final int BATCH_CELL_COUNT = 16;
 
+  /**
+   * Of this many records, the deltas are written first, and then the whole records. Recovery then
+   * reads the deltas without the records between them.
+   */
+  private static final int RUN_CELL_COUNT = 1024;
+
   /** Evictions and the cleaner write dirty cells too, which changes the pace. */
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -57,6 +63,9 @@ final class Flusher {
   private int remainingStepBytes;
   private long stepNanos;
   private int stepCellCount;
+  private int remainingRunCount;
+  private int nextRunId;
+  private int skippedCount;
 
   /** Is raised to cancel the timer of a pause. */
   private long pauseNumber;
@@ -197,21 +206,55 @@ final class Flusher {
   }
 
   private void writeOldestRecords() {
-    int count = cache.listOldestDirtyCells(cells);
-    keys.clear();
-    for (int index = 0; index < count; index++) {
-      keys.add(cache.getKey(cells[index]));
+    if (remainingRunCount == 0 && skippedCount == 0) {
+      remainingRunCount = RUN_CELL_COUNT;
+      nextRunId = 0;
     }
-    log.prefetch(keys);
-    for (int index = 0; index < count && remainingStepBytes > 0; index++) {
+    if (remainingRunCount > 0) {
+      writeDeltaRun();
+    } else {
+      writeSkippedRecords();
+    }
+  }
+
+  private void writeDeltaRun() {
+    int count = listRecords(nextRunId);
+    remainingRunCount = count == 0 ? 0 : remainingRunCount;
+    for (int index = 0; index < count && remainingStepBytes > 0 && remainingRunCount > 0; index++) {
+      remainingRunCount--;
+      nextRunId = cache.getId(cells[index]) + 1;
+      int length = writeBack.tryWriteDelta(keys.get(index), cells[index]);
+      if (length == WriteBack.NO_DELTA) {
+        skippedCount++;
+        remainingStepBytes -= MIN_COUNTED_RECORD_BYTES / DELTA_COST_DIVISOR;
+      } else {
+        countCell(Math.max(length, MIN_COUNTED_RECORD_BYTES));
+      }
+    }
+  }
+
+  private void writeSkippedRecords() {
+    int count = listRecords(0);
+    for (int index = 0; index < count && remainingStepBytes > 0 && skippedCount > 0; index++) {
+      skippedCount--;
       countCell(
           Math.max(
               writeBack.writeChanges(keys.get(index), cells[index]), MIN_COUNTED_RECORD_BYTES));
     }
   }
 
+  private int listRecords(int firstId) {
+    int count = cache.listOldestDirtyCells(firstId, cells);
+    keys.clear();
+    for (int index = 0; index < count; index++) {
+      keys.add(cache.getKey(cells[index]));
+    }
+    log.prefetch(keys);
+    return count;
+  }
+
   private void writeOldestDeltas() {
-    int count = log.getDeltas().getCells().listOldestDirtyCells(cells);
+    int count = log.getDeltas().getCells().listOldestDirtyCells(0, cells);
     for (int index = 0; index < count && remainingStepBytes > 0; index++) {
       countCell(
           Math.max(log.appendDelta(cells[index]), MIN_COUNTED_RECORD_BYTES / 2)

@@ -31,7 +31,7 @@ final class WriteBack {
   /** A smaller saving is not worth the memory of a delta's location. */
   private static final int MIN_SAVED_BYTES = 256;
 
-  private static final int NO_DELTA = -1;
+  static final int NO_DELTA = -1;
 
   private final RecordCache cache;
   private final RecordBuffer buffer;
@@ -70,9 +70,16 @@ final class WriteBack {
 
   /** Writes a delta or the whole record, and returns its length. */
   int writeChanges(Key key, long cell) {
+    int length = tryWriteDelta(key, cell);
+    return length == NO_DELTA ? writeRecord(key, cell) : length;
+  }
+
+  /** Writes a delta and returns its length, or else marks the record to be written whole. */
+  int tryWriteDelta(Key key, long cell) {
     int length = extractDelta(key, cell);
     if (length == NO_DELTA) {
-      return writeRecord(key, cell);
+      cache.setTag(cell, ChangedFields.ALL);
+      return NO_DELTA;
     }
     log.appendCachedDelta(key, delta, length);
     cache.markClean(cell);

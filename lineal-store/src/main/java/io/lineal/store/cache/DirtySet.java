@@ -9,6 +9,8 @@ import java.util.List;
  * and further changes leave it there. Closed groups are indexed from the oldest.
  */
 public final class DirtySet {
+  static final int NO_ID = -1;
+
   private final List<Group> closedGroups = new ArrayList<>();
   private Group openGroup = new Group();
 
@@ -37,14 +39,14 @@ public final class DirtySet {
       size--;
     }
 
-    /** Returns the lowest ID from {@code firstId} on, which must exist. */
+    /** Returns the lowest ID from {@code firstId} on, or {@link #NO_ID}. */
     int findId(int firstId) {
       int index = firstId / Long.SIZE;
-      long word = words[index] & (-1L << firstId);
-      while (word == 0) {
-        word = words[++index];
+      long word = index < words.length ? words[index] & (-1L << firstId) : 0;
+      while (word == 0 && ++index < words.length) {
+        word = words[index];
       }
-      return index * Long.SIZE + Long.numberOfTrailingZeros(word);
+      return word == 0 ? NO_ID : index * Long.SIZE + Long.numberOfTrailingZeros(word);
     }
   }
 
@@ -66,9 +68,9 @@ public final class DirtySet {
     return oldest.minId;
   }
 
-  /** Returns the oldest closed group's next ID after {@code id}, which must exist. */
-  int findOldestIdAfter(int id) {
-    return closedGroups.getFirst().findId(id + 1);
+  /** Returns the oldest closed group's lowest ID from {@code firstId} on, or {@link #NO_ID}. */
+  int findOldestIdFrom(int firstId) {
+    return closedGroups.getFirst().findId(firstId);
   }
 
   /** Removes the oldest closed group, which must be empty. */

@@ -75,13 +75,15 @@ public final class RecordCache {
   }
 
   /**
-   * Fills {@code cells} from the oldest group of dirty ones, loads them, and returns their count.
+   * Fills {@code cells} from the oldest group of dirty ones, which must not be empty, with those
+   * whose ID is at least {@code firstId}. Loads them, and returns their count.
    */
-  public int listOldestDirtyCells(long[] cells) {
-    int count = Math.min(cells.length, dirtySet.getGroupSize(0));
-    for (int cellIndex = 0, id = 0; cellIndex < count; cellIndex++) {
-      id = cellIndex == 0 ? dirtySet.findOldestId() : dirtySet.findOldestIdAfter(id);
-      cells[cellIndex] = entries.getCell(id);
+  public int listOldestDirtyCells(int firstId, long[] cells) {
+    int count = 0;
+    for (int id = dirtySet.findOldestIdFrom(Math.max(firstId, dirtySet.findOldestId()));
+        id != DirtySet.NO_ID && count < cells.length;
+        id = dirtySet.findOldestIdFrom(id + 1)) {
+      cells[count++] = entries.getCell(id);
     }
     for (int cellIndex = 0; cellIndex < count; cellIndex++) {
       prefetchHashes[cellIndex] = heap.loadCellStart(cells[cellIndex]);

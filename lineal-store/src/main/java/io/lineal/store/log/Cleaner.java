@@ -35,9 +35,6 @@ public final class Cleaner implements SegmentWalk.Visitor {
    */
   private static final long STEP_PERIOD_NANOS = Duration.ofMillis(4).dividedBy(3).toNanos();
 
-  /** About 0.2 ms of the owner thread, for which its reads wait. */
-  private static final int STEP_ITEM_COUNT = 64;
-
   private static final double MIN_URGENCY = 0.2;
 
   private final RecordLog log;
@@ -56,7 +53,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     this.tasks = tasks;
     this.cache = cache;
     this.policy = new CleaningPolicy(log, tasks, maxSegmentAge);
-    this.walk = new SegmentWalk(log, tasks, cache, this, STEP_ITEM_COUNT);
+    this.walk = new SegmentWalk(log, tasks, cache, this);
     stepNanos = tasks.getNanos();
     pollNanos = stepNanos;
     changeNanos = stepNanos;
@@ -84,11 +81,16 @@ public final class Cleaner implements SegmentWalk.Visitor {
     }
     double urgency = Math.max(policy.getUrgency(), MIN_URGENCY);
     boolean due = urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !isDiskBusy;
-    boolean ready = log.hasRoom() && (due || urgency > 1);
+    boolean ready = log.hasRoom() && (due || isUrgent());
     if (ready) {
       stepNanos = tasks.getNanos();
     }
     return ready;
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return policy.getUrgency() > 1;
   }
 
   @Override

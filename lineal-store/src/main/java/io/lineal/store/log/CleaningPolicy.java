@@ -28,6 +28,9 @@ final class CleaningPolicy {
   /** Rewriting more records for each delta would cost more than reading one for each update. */
   private static final double MAX_REWRITES_PER_DELTA = 4;
 
+  /** Above this part of their limit, merges are not postponed: updates would soon need reads. */
+  private static final double URGENT_DELTA_USAGE = 0.92;
+
   /** The cleaning that may be postponed, as a fraction of the live records. */
   private static final double MAX_POSTPONED_FRACTION = 0.03;
 
@@ -58,6 +61,7 @@ final class CleaningPolicy {
   private long mergeBudgetBytes;
   private long deadBytes;
   private long dueBytes;
+  private double deltaUsage;
   private double urgency;
   private double victimLiveFraction;
   private boolean behind;
@@ -94,7 +98,7 @@ final class CleaningPolicy {
   void addMergeBudget(long maxDeltaBytes) {
     double liveBytes = (double) log.getLiveBytes();
     double capacityBytes = Math.min((double) maxDeltaBytes, MAX_DELTA_FRACTION * liveBytes) + 1;
-    double usage = Math.min(1, log.getDeltas().getCells().getUsedBytes() / capacityBytes);
+    deltaUsage = Math.min(1, log.getDeltas().getCells().getUsedBytes() / capacityBytes);
     double passCount =
         PASSES_PER_DELTA_CAPACITY
             * (log.getTotalDeltaGrowthBytes() - budgetedGrowthBytes)
@@ -102,7 +106,8 @@ final class CleaningPolicy {
     double maxBytes =
         MAX_REWRITES_PER_DELTA * (log.getTotalOutdatedBytes() - budgetedOutdatedBytes);
     mergeBudgetBytes =
-        Math.max(0, mergeBudgetBytes + (long) (usage * Math.min(passCount * liveBytes, maxBytes)));
+        Math.max(
+            0, mergeBudgetBytes + (long) (deltaUsage * Math.min(passCount * liveBytes, maxBytes)));
     budgetedGrowthBytes = log.getTotalDeltaGrowthBytes();
     budgetedOutdatedBytes = log.getTotalOutdatedBytes();
   }
@@ -116,6 +121,9 @@ final class CleaningPolicy {
     dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
     urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2 * getSlackBytes(liveBytes));
+    if (deltaUsage > URGENT_DELTA_USAGE && mergeBudgetBytes > 0) {
+      urgency++;
+    }
   }
 
   /** Selects among the {@code candidates} of the last {@link #updateUrgency}, oldest first. */

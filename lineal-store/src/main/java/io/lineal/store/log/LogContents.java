@@ -56,8 +56,7 @@ final class LogContents {
     long cell = deltas.find(key);
     if (cell != RecordCache.NONE) {
       segments.getSegment(previous.fileNumber()).outdatedBytes -= previous.length();
-      moveDelta(cell, DeltaTable.NO_LOCATION);
-      deltas.getCells().remove(cell);
+      removeDelta(cell);
     }
   }
 
@@ -75,19 +74,43 @@ final class LogContents {
     putOutdatedRecord(key, record.withHeader(delta, offset, fieldMask), cell);
   }
 
-  /** Notes the entry of a delta, which counts as damaged until its body is restored. */
+  /** Like {@link #addEntry}, before {@link #attachDelta} has been called for any key. */
+  void recoverEntry(Key key, IndexEntry entry) {
+    removeDelta(deltas.find(key));
+    addEntry(key, entry);
+  }
+
+  /**
+   * Notes the entry of a delta, which counts as damaged until its body is restored. Most are
+   * replaced by later entries, so the index learns only of the last, in {@link #attachDelta}.
+   */
   void recoverDelta(Key key, IndexEntry entry) {
-    IndexEntry record = index.find(key);
-    if (record == null) {
-      return; // The record's segment was cleaned, so a later entry replaces both.
-    }
     byte[] placeholder =
         RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
     long cell = deltas.find(key);
     long location = DeltaTable.encodeLocation(entry);
-    putOutdatedRecord(key, record.withHeader(placeholder, 0, record.fieldMask()), cell);
     moveDelta(cell, location);
     deltas.putWritten(key, cell, location, placeholder.length, placeholder, 0, placeholder.length);
+  }
+
+  /** Makes a recovered delta part of its record. Returns false, and drops it, if there is none. */
+  boolean attachDelta(Key key) {
+    long cell = deltas.find(key);
+    IndexEntry record = index.find(key);
+    if (record == null) {
+      removeDelta(cell);
+      return false;
+    }
+    IndexEntry outdated = record.withHeader(deltas.readDelta(cell), 0, record.fieldMask());
+    putOutdatedRecord(key, outdated, RecordCache.NONE);
+    return true;
+  }
+
+  private void removeDelta(long cell) {
+    if (cell != RecordCache.NONE) {
+      moveDelta(cell, DeltaTable.NO_LOCATION);
+      deltas.getCells().remove(cell);
+    }
   }
 
   /** Replaces the placeholder of a recovered delta by the intact entry at {@code offset}. */

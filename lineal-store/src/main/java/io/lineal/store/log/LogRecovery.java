@@ -2,6 +2,7 @@ package io.lineal.store.log;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.disk.StoreDirectory;
 import java.io.IOException;
@@ -74,11 +75,17 @@ final class LogRecovery {
       }
     }
     List<Summary.Item> items = new ArrayList<>();
+    List<Key> keys = new ArrayList<>();
     for (Summary.Reader reader = summary.createReader(segment); reader.hasNext(); items.clear()) {
       while (items.size() < BATCH_ITEM_COUNT && reader.hasNext()) {
         items.add(reader.next());
       }
-      contents.prefetch(items.stream().map(Summary.Item::key).toList());
+      keys.clear();
+      items.forEach(item -> keys.add(item.key()));
+      contents.deltas.getCells().prefetch(keys);
+      keys.clear();
+      items.stream().filter(item -> !item.isDelta()).forEach(item -> keys.add(item.key()));
+      contents.index.prefetch(keys);
       items.forEach(item -> addItem(item, contents));
     }
   }
@@ -87,21 +94,28 @@ final class LogRecovery {
     if (item.isDelta()) {
       contents.recoverDelta(item.key(), item.entry());
     } else {
-      contents.addEntry(item.key(), item.entry());
+      contents.recoverEntry(item.key(), item.entry());
       contents.expiries.put(item.key(), item.expiryMillis(), item.entry().getMasterSite());
     }
   }
 
   /**
    * Reads the bodies of the current deltas. A flush writes them next to each other, so each run of
-   * them takes one read.
+   * them takes one read. Returns the keys whose delta is damaged.
    */
-  void restoreDeltas(LogContents contents) {
+  List<Key> restoreDeltas(LogContents contents) {
+    List<Key> damagedDeltaKeys = new ArrayList<>();
     long[] locations = contents.deltas.listLocations();
     for (int first = 0, end; first < locations.length; first = end) {
       end = findRunEnd(locations, first);
       restoreRun(contents, locations, first, end);
     }
+    for (Key key : contents.deltas.listPlaceholderKeys()) {
+      if (contents.attachDelta(key)) {
+        damagedDeltaKeys.add(key);
+      }
+    }
+    return damagedDeltaKeys;
   }
 
   private void restoreRun(LogContents contents, long[] locations, int first, int end) {
@@ -119,14 +133,17 @@ final class LogRecovery {
     int[] offsets = new int[end - first];
     for (int index = first; index < end; index++) {
       int offset = DeltaTable.getOffset(locations[index]) - start;
-      if (codec.isIntact(runBytes, offset, length, segment, start + offset)) {
+      if (codec.isIntact(runBytes, offset, length, segment, start + offset)
+          && EntryCodec.getRecordLength(runBytes, offset) > RecordFormat.HEADER_BYTES) {
         offsets[keys.size()] = offset;
         keys.add(EntryCodec.getKey(runBytes, offset));
       }
     }
     contents.prefetch(keys);
     for (int index = 0; index < keys.size(); index++) {
-      contents.restoreDelta(keys.get(index), runBytes, offsets[index]);
+      if (contents.attachDelta(keys.get(index))) {
+        contents.restoreDelta(keys.get(index), runBytes, offsets[index]);
+      }
     }
   }
 

@@ -124,8 +124,7 @@ public final class RecordLog {
       nextOrdinal = segment.ordinal + 1;
     }
     manifest.fieldNames().forEach(contents.fieldNames::addName);
-    recovery.restoreDeltas(contents);
-    damagedDeltaKeys = contents.deltas.listPlaceholderKeys();
+    damagedDeltaKeys = recovery.restoreDeltas(contents);
     metadata = manifest.metadata();
     revision = manifest.revision();
     commitNanos = tasks.getNanos();

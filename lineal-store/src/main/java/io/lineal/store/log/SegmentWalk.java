@@ -7,27 +7,41 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the live records of durable segments to a visitor, in short steps. It reads the summary,
  * and then only the parts of the file that have records which the visitor needs.
  */
 final class SegmentWalk {
-  private static final int READ_BYTES_PER_ITEM = 1 << 10;
+  /** About 0.2 ms of the owner thread, for which its reads wait. */
+  private static final int STEP_ITEM_COUNT = 64;
+
+  private static final int STEP_READ_BYTES = STEP_ITEM_COUNT << 10;
+
+  /** A read takes at least two passes of a busy owner, so one at a time would starve the walk. */
+  private static final int MAX_URGENT_READ_COUNT = 4;
+
   private static final long POLL_NANOS = Duration.ofMillis(2).toNanos();
 
   private final RecordLog log;
   private final StoreTasks tasks;
   private final CacheAccess cache;
   private final Visitor visitor;
-  private final int stepItemCount;
   private final Summary summary = new Summary();
   private final EntryCodec codec = new EntryCodec();
+  private int pendingReadCount;
+
+  /** The next step, while it waits for one of the pending reads. */
+  private @Nullable Runnable blockedStep;
 
   /** What a walk does with a segment's entries. */
   interface Visitor {
     /** Returns false to postpone the next step. */
     boolean isReady();
+
+    /** Returns true if steps should not wait for the reads of earlier ones. */
+    boolean isUrgent();
 
     /** Returns true if {@link #visitRecord} should get the stored form of a cached, live record. */
     boolean needsRecord(Key key);
@@ -45,9 +59,7 @@ final class SegmentWalk {
     void finishSegment(Segment segment);
   }
 
-  SegmentWalk(
-      RecordLog log, StoreTasks tasks, CacheAccess cache, Visitor visitor, int stepItemCount) {
-    this.stepItemCount = stepItemCount;
+  SegmentWalk(RecordLog log, StoreTasks tasks, CacheAccess cache, Visitor visitor) {
     this.cache = cache;
     this.log = log;
     this.tasks = tasks;
@@ -86,7 +98,12 @@ final class SegmentWalk {
   }
 
   private void runStep(Segment segment, Summary.Reader items) {
-    if (segment.retired || !items.hasNext()) {
+    boolean isFinished = segment.retired || !items.hasNext();
+    if (pendingReadCount >= (!isFinished && visitor.isUrgent() ? MAX_URGENT_READ_COUNT : 1)) {
+      blockedStep = () -> runStep(segment, items);
+      return;
+    }
+    if (isFinished) {
       visitor.finishSegment(segment);
       return;
     }
@@ -95,11 +112,18 @@ final class SegmentWalk {
       return;
     }
     List<Summary.Item> needed = selectItems(segment, items);
-    Runnable nextStep = () -> tasks.execute(() -> runStep(segment, items));
-    if (needed.isEmpty()) {
-      nextStep.run();
-    } else {
-      readItems(segment, needed, nextStep);
+    if (!needed.isEmpty()) {
+      pendingReadCount++;
+      readItems(segment, needed, this::handleItemsVisited);
+    }
+    tasks.execute(() -> runStep(segment, items));
+  }
+
+  private void handleItemsVisited() {
+    pendingReadCount--;
+    if (blockedStep != null) {
+      tasks.execute(blockedStep);
+      blockedStep = null;
     }
   }
 
@@ -153,9 +177,9 @@ final class SegmentWalk {
     List<Summary.Item> taken = new ArrayList<>();
     List<Key> keys = new ArrayList<>();
     List<Key> deltaKeys = new ArrayList<>();
-    int endOffset = items.getEntryOffset() + stepItemCount * READ_BYTES_PER_ITEM;
+    int endOffset = items.getEntryOffset() + STEP_READ_BYTES;
     for (int count = 0;
-        count < stepItemCount && items.hasNext() && items.getEntryOffset() < endOffset;
+        count < STEP_ITEM_COUNT && items.hasNext() && items.getEntryOffset() < endOffset;
         count++) {
       Summary.Item item = items.next();
       if (!segment.isMarkedDead(item.entry())) {

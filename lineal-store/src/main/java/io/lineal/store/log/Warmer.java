@@ -7,8 +7,6 @@ import java.util.Deque;
 
 /** Fills the cache after a restart, with the most recently written records first. */
 public final class Warmer implements SegmentWalk.Visitor {
-  private static final int STEP_ITEM_COUNT = 192;
-
   private final RecordLog log;
   private final CacheAccess cache;
   private final SegmentWalk walk;
@@ -18,7 +16,7 @@ public final class Warmer implements SegmentWalk.Visitor {
   public Warmer(RecordLog log, StoreTasks tasks, CacheAccess cache) {
     this.log = log;
     this.cache = cache;
-    this.walk = new SegmentWalk(log, tasks, cache, this, STEP_ITEM_COUNT);
+    this.walk = new SegmentWalk(log, tasks, cache, this);
   }
 
   /** Fills the room that the cache has, unless that is being done. */
@@ -38,6 +36,11 @@ public final class Warmer implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public boolean isUrgent() {
     return true;
   }
 
