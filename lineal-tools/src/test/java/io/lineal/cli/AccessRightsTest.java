@@ -340,6 +340,17 @@ final class AccessRightsTest {
   }
 
   @Test
+  void refusesAndLogsTheRowsOfABulkLoadWithoutAllRights() throws IOException {
+    try (LinealClient client = secured.createBuilder(writer).connect()) {
+      assertThatThrownBy(() -> client.getAdmin().loadRowsAsync(0, new byte[0]).join())
+          .hasMessageContaining("lacks the admin right");
+    }
+
+    assertThat(secured.readLog(secured.getNode()))
+        .contains("identity=writer operation=RESTORE allowed=false");
+  }
+
+  @Test
   void feedOmitsExcludedFieldsAndNeedsReadRight() throws InterruptedException {
     try (LinealClient client = secured.createBuilder(profile).connect()) {
       ChangeFeed feed = ChangeFeed.open(client, FeedPosition.createEmpty(client));

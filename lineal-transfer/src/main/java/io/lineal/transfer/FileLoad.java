@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class FileLoad implements LoadListener {
   private long readCount;
   private long storedCount;
   private long skippedCount;
+  private long resentCount;
 
   /** {@code attributes} are those from before the file was read for the input ID of the part. */
   public FileLoad(
@@ -90,7 +92,6 @@ public final class FileLoad implements LoadListener {
     checkUnchanged();
     RowDecoder decoder = firstDecoder;
     if (++passCount > 1) {
-      listener.onWait("sending the rows again that a restarted or new replica lacks");
       decoder = new RowDecoder(() -> siteNames, settings, BulkImporter.Listener.SILENT);
     }
     try (InputStream input = Files.newInputStream(file)) {
@@ -132,6 +133,11 @@ public final class FileLoad implements LoadListener {
     if (passCount == 1) {
       storedCount += rowCount;
       listener.onProgress(getProgress());
+    } else {
+      resentCount += rowCount;
+      listener.onWait(
+          String.format(
+              Locale.ROOT, "%,d rows sent again, for a restarted or new replica", resentCount));
     }
   }
 

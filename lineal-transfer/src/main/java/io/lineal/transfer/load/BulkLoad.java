@@ -26,13 +26,13 @@ public final class BulkLoad {
 
   private final LinealClient client;
   private final RestoreAdmin admin;
-  private final LoadPart part;
+  private final LoadPart inputPart;
   private final LoadListener listener;
 
   public BulkLoad(LinealClient client, LoadPart part, LoadListener listener) {
     this.client = client;
     this.admin = new RestoreAdmin(client.getAdmin());
-    this.part = part;
+    this.inputPart = part;
     this.listener = listener;
   }
 
@@ -77,10 +77,14 @@ public final class BulkLoad {
     admin.reachPhase(RestorePhase.LOADING);
     long version = Generations.getVersionBase(admin.fetchGeneration()) + 1;
     int origin = admin.fetchLowestSite();
+    // The origin is part of each row, and changes if a site with a lower ID is added.
+    LoadPart part =
+        new LoadPart(
+            inputPart.index(), inputPart.count(), inputPart.loadId() + origin, inputPart.inputId());
     BatchWindow window = new BatchWindow(client, listener);
     boolean endsLoad = false;
     while (true) {
-      List<RowRanges> synced = fetchSyncedRows(window, endsLoad);
+      List<RowRanges> synced = fetchSyncedRows(window, LoadBatch.createQuery(part, endsLoad));
       List<RowRanges> missing =
           synced.stream().map(rows -> rows.findMissing(part.getRange())).toList();
       boolean wasEnding = endsLoad;
@@ -103,9 +107,8 @@ public final class BulkLoad {
   }
 
   /** Returns, by partition, the rows that every replica has synced. */
-  private List<RowRanges> fetchSyncedRows(BatchWindow window, boolean endsLoad) throws IOException {
+  private List<RowRanges> fetchSyncedRows(BatchWindow window, LoadBatch query) throws IOException {
     RowRanges[] synced = new RowRanges[client.getAdmin().getPartitionCount()];
-    LoadBatch query = LoadBatch.createQuery(part, endsLoad);
     for (int index = 0; index < synced.length; index++) {
       int partition = index;
       window.submitBatch(
@@ -124,8 +127,8 @@ public final class BulkLoad {
     RowRanges common = synced.stream().reduce(RowRanges.ALL, RowRanges::intersect);
     return String.join(
         ", ",
-        IntStream.range(0, part.count())
-            .filter(index -> !common.covers(LoadPart.computeRange(index, part.count())))
+        IntStream.range(0, inputPart.count())
+            .filter(index -> !common.covers(LoadPart.computeRange(index, inputPart.count())))
             .mapToObj(index -> Integer.toString(index + 1))
             .toList());
   }
