@@ -121,6 +121,10 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [When a leader waits before it appends](closed-loops.md)
 - [The CPU that a lightly loaded cluster uses](fixed-cost.md)
 - [The fixed CPU cost, and a shard's cycles](event-loop-cycles.md)
+- [What many partitions cost](many-partitions.md)
+- [Steady replicas: one timer and one heartbeat per shard](steady-replicas.md)
+- [Memory that a shard's partitions share](pooled-memory.md)
+- [Capturing lambdas on hot paths](capturing-lambdas.md)
 - [The Java client's CPU per read](client-read-path.md)
 - [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md)
 - [Where the main job's CPU and tail latency go](cpu-placement.md)

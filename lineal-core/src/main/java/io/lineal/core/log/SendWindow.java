@@ -22,7 +22,7 @@ public final class SendWindow {
 
   private record Sent(long lastNumber, int byteCount) {}
 
-  private static final class Pool {
+  static final class Pool {
     /** The windows' shares, minus their unacknowledged bytes. */
     long freeBytes;
   }
@@ -35,7 +35,7 @@ public final class SendWindow {
     this(new Pool(), maxBytes, maxBytes);
   }
 
-  private SendWindow(Pool pool, long shareBytes, long maxBytes) {
+  SendWindow(Pool pool, long shareBytes, long maxBytes) {
     this.pool = pool;
     this.shareBytes = shareBytes;
     this.maxBytes = maxBytes;
