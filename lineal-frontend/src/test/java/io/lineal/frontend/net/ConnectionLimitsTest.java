@@ -502,6 +502,9 @@ final class ConnectionLimitsTest {
     try (TestNode node = startNode(8, sharedBytes, LONG_TIMEOUT, LONG_TIMEOUT);
         ExecutorService executor = Executors.newSingleThreadExecutor();
         TestSocket socket = connectToRedis(node)) {
+      // Otherwise all commands would have 1.8 s together, which a busy machine exceeds.
+      socket.send("CLIENT SETNAME test:bulk\r\n");
+      assertThat(socket.readReply()).isEqualTo("+OK");
       CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
       String command = TestSocket.encodeCommand("HGET", "a", "f".repeat(200));
       Future<?> sender =
