@@ -38,6 +38,29 @@ The throttle first took any gap above 100 ms between two pongs for a pause. With
 
 Clients without an identity are grouped by host and protocol. As equals, 16 HTTP connections would leave three Java clients a sixth of the shard.
 
+### Figures
+
+One run of each build on a 32-core machine of its own, whose host was disturbed, the first run more than the second. Latencies are p99 in ms, from the scheduled time. The other client sends 62,000 operations/s.
+
+| Small cluster | Before | After |
+| --- | --- | --- |
+| The other client's `ANY`, `LATEST` and writes, alone | 19, 33, 40 | 2.7, 3.0, 11 |
+| Beside 400,000 offered updates/s | 187, 243, 1,352; writes refused | 7.4, **12.9**, 31; none refused |
+| The flood's own rate, latency and unknown outcomes | 62,000; 2,130; 70,738 | 185,000; 87; 0 |
+| Alone, and beside a reader of 1 MB records: `ANY`; `LATEST` | 8.3 to 54; 14 to 85 | 6.3 to 6.6; 7.9 to 11.0 |
+| Only writes, 500,000/s offered: rate, latency, unknown | 91,000; 2,114; 57,448 | 151,000; 91; 0 |
+| 1,000 pipelining Redis connections, against the slower of two controls | 2% | 101%, or 54% of the faster |
+
+| The mix, offered per second | `ANY`, `LATEST` and writes served, thousands: before | After | Their latency, after |
+| --- | --- | --- | --- |
+| 700,000 | 311, 52, 15 | 366, 120, 36 | 38, 46, 57 |
+| 1,050,000 | | 339, 110, 33 | 59, 69, 80 |
+| 2,100,000 | 366, 57, 17 | 323, 102, 30 | **129, 140, 152** |
+| 5,600,000, much of it unsent | | 388, 99, 26 | **399, 406, 414** |
+
+The capacity was about 520,000/s in that run. The latencies of the last two rows include the generator's own delay, which it caps at 200 ms; I did not measure that part.
+On the shared machine, 16 HTTP readers of 1 MB took the other client's `ANY` p99 from 4.8 to 26 before, and from 5.6 to 9.5 after. Their own rate fell from 1,490 to 980/s.
+
 ## Redis pipelines
 
 1,000 connections with 200 commands each are more than a shard serves within the 1.8 s that a reply may take. All pipelines advanced together, so nearly every write timed out. Now 4,096 writes run, the oldest pipeline first, and one that is too old is refused whole.
