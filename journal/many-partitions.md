@@ -11,6 +11,18 @@ The partition count is fixed, so a cluster can grow only if it starts with many.
 | [Steady replicas](steady-replicas.md), partly with a profiler | 256 | 600,000 | 21.0 | 173; 0.6% refused | 2,018 |
 | And steps 1 to 4 below | 256 | 400,000 | 20.4 | 76 | 2,405 |
 
+One site of 8 storage nodes with one thread each, at 200,000 operations/s on 100,000 records, had the same machine to itself after all steps, for one run each. The figures of 0.2.1 are from an earlier series.
+
+| | 8 partitions | 1,024 | Goal for 1,024 | 0.2.1 with 1,024 |
+| --- | --- | --- | --- | --- |
+| Cores under load | 3.94, of which compilers 0.75 | 6.39, of which 0.23 or more: **1.62 times** | 1.25 times | 3.6 times |
+| Shard threads under load | 2.24 | 4.22 | | |
+| Cores, idle 8 s after the load | 0.80 | **1.52** | 1.5 | 4.5 |
+| Slowest write after SIGKILL of a node, ms | 342 | **498** | 1,000 | 1,204 |
+| p99 of `ANY` reads; of writes, ms | 2.0; 10.9 | 3.1; 13.4 | | 27; 88 |
+
+The compilers flatter that ratio: the shard threads alone take 1.9 times as much.
+
 ## The steps after steady replicas
 
 The shared machine had a load average of 40 to 190. Three sites with 128 partitions took 5.8, 6.6 and 6.7 cores before these steps, after the third and after the fourth, in the order of that load rather than of the builds;

@@ -35,7 +35,7 @@ Three sites of two nodes with two threads, `peak.toml` at 60,000/s on 60,000 rec
 | 256, before | 11.0 | 5.3 | 4.6 |
 | 256, steady | 8.5 | 2.2 | 1.5 |
 
-After SIGKILL of one of 8 nodes with 1,024 partitions, the slowest write took 713 ms at a load average near 190. An earlier build took 1,573 ms at about 170.
+After SIGKILL of one of 8 nodes with 1,024 partitions, the slowest write took 1,573, 713 and 1,933 ms in three builds, at load averages of 150 to 190. [An idle machine](many-partitions.md) did better.
 
 ## What went wrong
 
