@@ -23,6 +23,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The gap that clients see when a storage node fails](failover-gap.md)
 - [Health means progress](health.md)
 - [One design for admission and scheduling](admission.md)
+- [Slow machines, hedged reads, and load that looked like a slow disk](slow-machines.md)
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
 - [Overload between sites](forwarded-overload.md)

@@ -51,6 +51,11 @@ final class CallTable {
     storeDueTime(getIndex(id), call.deadlineNanos);
   }
 
+  /** Returns the ID of the hedge that accompanies the attempt {@code requestId}. */
+  static long getHedgeId(long requestId) {
+    return requestId | ATTEMPT_MASK;
+  }
+
   /** Makes {@code call} due at {@code nanos}, or at its deadline if that is earlier. */
   void setDueTime(ClientCall<?> call, long nanos) {
     storeDueTime(

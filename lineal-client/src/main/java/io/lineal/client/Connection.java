@@ -101,6 +101,7 @@ final class Connection {
   private int unreadableCheckCount;
   private int unansweredAttemptCount;
   private boolean receivedSinceCheck;
+  private boolean late;
   private String lastFailure = "no answer";
 
   /** The hello and the pings that await their answers. Only the I/O thread writes it. */
@@ -127,6 +128,15 @@ final class Connection {
   /** Returns the ID of the node that has accepted this connection, or {@link #UNKNOWN_NODE}. */
   int getNode() {
     return node;
+  }
+
+  /** Notes that a read has reached the time of its hedge. The next input clears that. */
+  void markLate() {
+    late = true;
+  }
+
+  boolean isLate() {
+    return late;
   }
 
   private boolean isUsable() {
@@ -354,6 +364,7 @@ final class Connection {
       boolean wasSilent = quietCheckCount >= SILENT_CHECK_COUNT;
       quietCheckCount = 0;
       receivedSinceCheck = true;
+      late = false;
       assembler.addInput((ByteBuf) received);
       if (wasSilent) {
         listener.onUsabilityChanged();

@@ -1,5 +1,7 @@
 package io.lineal.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.lineal.protocol.wire.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,7 +150,28 @@ final class ConnectionSelector {
     for (int index = 0; index < count; index++) {
       Connection connection = readers.get((firstIndex + index) % count);
       if (connection.prepareToSend()) {
-        return connection;
+        // A new read avoids a node that is pausing, and then needs no hedge.
+        return connection.isLate()
+                && call.connection == null
+                && call.retryCount == 0
+                && call.isStandbyAllowed()
+            ? requireNonNullElse(selectHedgeConnection(call, connection), connection)
+            : connection;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a prompt replica other than {@code late} for a call that allows a standby, or null. */
+  @Nullable Connection selectHedgeConnection(ClientCall<?> call, Connection late) {
+    List<Connection> readers = routes.get(call.partition).readers();
+    for (int index = 0; index < readers.size(); index++) {
+      Connection other = readers.get(index);
+      if (other != late
+          && !other.isLate()
+          && other.getQueueDelayNanos() == 0
+          && other.prepareToSend()) {
+        return other;
       }
     }
     return null;

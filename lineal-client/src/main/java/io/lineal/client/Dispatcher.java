@@ -50,6 +50,7 @@ final class Dispatcher {
   private final CallTable calls = new CallTable();
   private final byte[] borrowedRecordBuffer = new byte[LENT_BUFFER_BYTES];
   private final Deque<CallbackRead> freeReads = new ArrayDeque<>();
+  private final HedgeBudget hedgeBudget = new HedgeBudget(System.nanoTime());
   private final WriteOrder writeOrder = new WriteOrder();
   private final WriteIdGenerator writeIds = new WriteIdGenerator();
 
@@ -261,6 +262,23 @@ final class Dispatcher {
     assignWriteId(call);
     registerCall(call);
     sendAttempt(call);
+    if (call instanceof ReadCall read && read.connection != null && read.allowsHedge()) {
+      calls.setDueTime(read, hedgeBudget.addRead(read.startNanos));
+      scheduleTick();
+    }
+  }
+
+  /** Repeats {@code read}, whose attempt is late, at another replica. The first record wins. */
+  private void sendHedge(ReadCall read, Connection late, long nowNanos) {
+    calls.setDueTime(read, read.deadlineNanos);
+    Connection other = selector.selectHedgeConnection(read, late);
+    late.markLate();
+    if (other != null && hedgeBudget.tryAcquireHedge(nowNanos)) {
+      long attemptId = read.requestId;
+      read.requestId = CallTable.getHedgeId(attemptId);
+      other.sendAttempt(read);
+      read.requestId = attemptId;
+    }
   }
 
   private void registerCall(ClientCall<?> call) {
@@ -334,11 +352,13 @@ final class Dispatcher {
   }
 
   private void handleDueCall(ClientCall<?> call, long nowNanos) {
-    if (nowNanos - call.deadlineNanos < 0) {
-      sendAttempt(call);
-    } else {
+    if (nowNanos - call.deadlineNanos >= 0) {
       removeCall(call);
       call.completeExceptionally(call.createTimeoutFailure());
+    } else if (call instanceof ReadCall read && read.connection != null && read.allowsHedge()) {
+      sendHedge(read, read.connection, nowNanos);
+    } else {
+      sendAttempt(call);
     }
   }
 

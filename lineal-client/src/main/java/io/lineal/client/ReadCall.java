@@ -19,6 +19,8 @@ class ReadCall extends ClientCall<VersionedRecord> {
   /** The multi-read of which this is a part. */
   @Nullable ReadGroup group;
 
+  long startNanos;
+
   private Key key;
 
   /** Records the version that was read. It is null for an {@code ANY} read, which adds none. */
@@ -43,10 +45,11 @@ class ReadCall extends ClientCall<VersionedRecord> {
       ReadOptions options,
       @Nullable Session session,
       @Nullable ReadGroup group) {
+    startNanos = group == null ? System.nanoTime() : group.startNanos;
     reset(
         partition,
         node,
-        (group == null ? System.nanoTime() : group.startNanos) + timeoutNanos,
+        startNanos + timeoutNanos,
         key.getBytes().length + countNameBytes(options, group));
     this.group = group;
     this.key = key;
@@ -104,6 +107,12 @@ class ReadCall extends ClientCall<VersionedRecord> {
 
   @Override
   boolean acceptReply(Frame frame) {
+    if (frame instanceof ReplyFrame reply
+        && reply.status() != Status.OK
+        && reply.requestId() != requestId
+        && reply.requestId() == CallTable.getHedgeId(requestId)) {
+      return false; // The attempt that the hedge accompanies may still succeed.
+    }
     if (hasTwoSteps && frame instanceof ReplyFrame reply && reply.status() == Status.OK) {
       if (reply.requestId() != requestId) {
         return false; // It may answer the first step.
@@ -146,6 +155,11 @@ class ReadCall extends ClientCall<VersionedRecord> {
       session.observeVersion(key, record.getVersion(), initialToken);
     }
     return record;
+  }
+
+  /** A read with a minimum version may be waiting for replication, which no replica shortens. */
+  final boolean allowsHedge() {
+    return node == ROUTED && isStandbyAllowed() && options.minVersion() == 0;
   }
 
   @Override

@@ -491,15 +491,8 @@ public final class PartitionReplica implements Replica {
         && !stopped;
   }
 
-  /**
-   * Counts a leader whose disk is only slow as healthy. It still leads because it has no better
-   * standby, so its node must stay ready and go on taking requests.
-   */
   private boolean isHealthy() {
-    return incarnationGuard.isConfirmed()
-        && (health.isImpaired()
-            ? role instanceof Leader && health.getImpairment().isSlowness()
-            : !health.getColdStart().isSlow());
+    return incarnationGuard.isConfirmed() && !health.preventsReadiness(role instanceof Leader);
   }
 
   private boolean leavesReadsToLeader() {

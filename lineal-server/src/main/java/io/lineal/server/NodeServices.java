@@ -271,7 +271,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
         ProcessUsage.readCpuSeconds(),
         ProcessUsage.readResidentBytes(),
         router.getCrossSiteBytesSent(),
-        monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),
+        monitor.getView().listPreferredPartitions(self.id()),
         reports,
         latencies.getHistograms(),
         queueMonitor.getStatuses(),

@@ -195,6 +195,25 @@ class HealthScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void slowQueueMakesNoReplicaUnhealthyButAnOutageDoes() {
+    long epoch = preferred.getStatus().epoch();
+    BooleanSupplier isAnyUnhealthy =
+        () -> cluster.getNodes(0).stream().anyMatch(node -> !node.getStatus().healthy());
+    for (int stallCount = 0; stallCount < 10; stallCount++) {
+      Runnable repair = cluster.getLog(0).startSilence(_ -> true);
+      assertThat(environment.loop.runUntil(isAnyUnhealthy, 900 * MILLISECOND)).isFalse();
+      assertThat(preferred.getStatus().problem()).contains("queue");
+      repair.run();
+      writeFor(200 * MILLISECOND);
+    }
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+
+    var _ = cluster.getLog(0).startSilence(_ -> true);
+    environment.loop.runFor(4 * SECOND);
+    assertThat(cluster.getNodes(0)).noneMatch(node -> node.getStatus().healthy());
+  }
+
+  @Test
   void leaderChangesAtAnotherSiteImpairNoReplica() {
     for (int changeCount = 0; changeCount < 10; changeCount++) {
       Node remoteLeader = cluster.selectLeader(1);

@@ -2,6 +2,7 @@ package io.lineal.core.health;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.RecordStore;
+import io.lineal.core.tick.ReadCounter;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 
@@ -18,20 +19,28 @@ final class ReadProbe {
 
   private final RecordStore store;
   private final RunClock clock;
+  private final ReadCounter shardReads;
   private final SlotRange slots;
   private final long timeoutNanos;
   private final Runnable onRead;
   private int burstCount;
   private int pendingScanCount;
   private long nextBurstNanos;
-  private long startNanos;
+  private ReadWait readWait;
   private long passedUntilNanos;
   private boolean required;
 
   ReadProbe(
-      RecordStore store, RunClock clock, SlotRange slots, long timeoutNanos, Runnable onRead) {
+      RecordStore store,
+      RunClock clock,
+      ReadCounter shardReads,
+      SlotRange slots,
+      long timeoutNanos,
+      Runnable onRead) {
     this.store = store;
     this.clock = clock;
+    this.shardReads = shardReads;
+    this.readWait = ReadWait.start(clock, shardReads);
     this.slots = slots;
     this.timeoutNanos = timeoutNanos;
     this.onRead = onRead;
@@ -63,7 +72,7 @@ final class ReadProbe {
     if (pendingScanCount > 0 || clock.getNanos() < nextBurstNanos) {
       return;
     }
-    startNanos = clock.getNanos();
+    readWait = ReadWait.start(clock, shardReads);
     pendingScanCount = SCAN_COUNT;
     burstCount++; // Each burst reads other slots, which an earlier one cannot have cached.
     for (int index = 0; index < SCAN_COUNT; index++) {
@@ -86,6 +95,6 @@ final class ReadProbe {
   }
 
   private boolean isBurstLate() {
-    return clock.getNanosSince(startNanos) >= timeoutNanos;
+    return readWait.isDiskSlow(timeoutNanos);
   }
 }

@@ -20,6 +20,7 @@ public final class ReplicaHealth {
   // A standby learns of another site's new leader later than its own leader does.
   private static final long STANDBY_ISOLATION_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long RECONNECTION_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long QUEUE_OUTAGE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ReplicaRuntime runtime;
   private final PartitionLog log;
@@ -31,7 +32,9 @@ public final class ReplicaHealth {
   private final SustainedCondition leaderIsolation;
   private final SustainedCondition standbyIsolation;
   private final SustainedCondition reconnection;
+  private final SustainedCondition queueSilence;
   private int peerSites;
+  private boolean queueOnlyLate;
   private boolean isolated;
   private Impairment impairment = Impairment.NONE;
 
@@ -39,13 +42,15 @@ public final class ReplicaHealth {
     this.runtime = runtime;
     this.log = log;
     this.clock = new RunClock(runtime.scheduler());
-    this.storeMonitor = new StoreMonitor(store, clock, runtime.getSlots());
+    this.storeMonitor =
+        new StoreMonitor(store, clock, runtime.ticks().getShardReads(), runtime.getSlots());
     this.monitoredStore = new MonitoredStore(store, storeMonitor);
     this.siteContacts = new SiteContacts(runtime, clock);
     this.coldStart = new ColdStartMonitor(runtime);
     this.leaderIsolation = new SustainedCondition(clock, LEADER_ISOLATION_NANOS);
     this.standbyIsolation = new SustainedCondition(clock, STANDBY_ISOLATION_NANOS);
     this.reconnection = new SustainedCondition(clock, RECONNECTION_NANOS);
+    this.queueSilence = new SustainedCondition(clock, QUEUE_OUTAGE_NANOS);
   }
 
   /** Returns the store through which the replica must make its calls. */
@@ -74,6 +79,16 @@ public final class ReplicaHealth {
     return impairment != Impairment.NONE;
   }
 
+  /**
+   * Returns true if the node must not be ready. All nodes share a slow queue, so its silence counts
+   * only after 3 s. A leader whose disk is only slow still leads because it has no better standby.
+   */
+  public boolean preventsReadiness(boolean isLeader) {
+    return (isImpaired() && !queueOnlyLate)
+        ? !(isLeader && impairment.isSlowness())
+        : coldStart.isSlow();
+  }
+
   /** Sets the stable sites of a replica that leads or could lead instead of this one, or 0. */
   public void setPeerSites(int peerSites) {
     this.peerSites = peerSites;
@@ -98,7 +113,11 @@ public final class ReplicaHealth {
     isolated |= leaderIsolation.update(isExceeded && isLeader);
     isolated |= standbyIsolation.update(isExceeded && !isLeader);
     isolated &= !reconnection.update(!isExceeded);
-    if (!log.isMajorityReachable()) {
+    boolean isQueueSilent = !log.isMajorityReachable();
+    // It is never true for a replica that was impaired before the queue became silent.
+    queueOnlyLate =
+        !queueSilence.update(isQueueSilent) && isQueueSilent && (queueOnlyLate || !isImpaired());
+    if (isQueueSilent) {
       setImpairment(Impairment.QUEUE_UNREACHABLE);
     } else if (storeMonitor.getImpairment() != Impairment.NONE) {
       setImpairment(storeMonitor.getImpairment());

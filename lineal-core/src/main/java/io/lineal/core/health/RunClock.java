@@ -20,12 +20,15 @@ public final class RunClock {
   // One long pause says little about the machine's load, unlike many short ones.
   private static final long MAX_COUNTED_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long MIN_PUNCTUAL_NANOS = Duration.ofMillis(5).toNanos();
+
   // The sum of delays halves in 7 s.
   private static final double DECAY_PER_TICK = 0.995;
 
   private final Scheduler scheduler;
   private long tickNanos;
   private long runNanos;
+  private long punctualNanos;
   private long starvationNanos;
 
   public RunClock(Scheduler scheduler) {
@@ -39,6 +42,7 @@ public final class RunClock {
     tickNanos += elapsedNanos;
     runNanos += Math.min(elapsedNanos, MAX_COUNTED_TICK_NANOS);
     long delayNanos = elapsedNanos - TICK_NANOS - NORMAL_DELAY_NANOS;
+    punctualNanos += TICK_NANOS - Math.clamp(delayNanos, 0, TICK_NANOS - MIN_PUNCTUAL_NANOS);
     starvationNanos =
         (long) (starvationNanos * DECAY_PER_TICK)
             + Math.clamp(delayNanos, 0, MAX_COUNTED_DELAY_NANOS);
@@ -51,6 +55,14 @@ public final class RunClock {
 
   public long getNanosSince(long earlierNanos) {
     return runNanos - earlierNanos;
+  }
+
+  /**
+   * Returns the run time of the ticks that were not late. A thread that is starved or saturated
+   * collects and submits reads late, so only this time says how fast the disk is.
+   */
+  public long getPunctualNanos() {
+    return punctualNanos;
   }
 
   /** Returns the decaying sum of the delays of recent ticks, which is near 0 with an idle CPU. */

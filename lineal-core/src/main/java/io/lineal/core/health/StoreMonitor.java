@@ -3,6 +3,7 @@ package io.lineal.core.health;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Impairment;
 import io.lineal.core.spi.RecordStore;
+import io.lineal.core.tick.ReadCounter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -17,7 +18,6 @@ final class StoreMonitor {
   private static final long WAIT_TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
   private static final long SUSPECT_WAIT_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_LOAD_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long MIN_OPERATIONS_PER_SECOND = 500;
   private static final int BYTES_PER_OPERATION = 4096;
 
   // Requests wait for a stalled disk only through loads or a full cache, which are judged sooner.
@@ -27,6 +27,7 @@ final class StoreMonitor {
 
   private final RecordStore store;
   private final RunClock clock;
+  private final ReadCounter shardReads;
   private final ReadProbe readProbe;
   private final PeakRate readRate;
   private final SustainedCondition diskStall;
@@ -34,7 +35,6 @@ final class StoreMonitor {
   private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
   private final Set<CheckpointStep> checkpointSteps = new LinkedHashSet<>();
   private long firstStepDeadlineNanos = Long.MAX_VALUE;
-  private long completedLoadCount;
   private long readCompletionNanos;
   private long changeCount;
   private @Nullable Sample fullSample;
@@ -46,11 +46,13 @@ final class StoreMonitor {
 
   /** The loads that started in one tick. */
   static final class LoadGroup {
-    private final Sample start;
+    private final long startNanos;
+    private final ReadWait readWait;
     private int pendingCount;
 
-    private LoadGroup(Sample start) {
-      this.start = start;
+    private LoadGroup(long startNanos, ReadWait readWait) {
+      this.startNanos = startNanos;
+      this.readWait = readWait;
     }
   }
 
@@ -59,10 +61,12 @@ final class StoreMonitor {
     private long deadlineNanos;
   }
 
-  StoreMonitor(RecordStore store, RunClock clock, SlotRange slots) {
+  StoreMonitor(RecordStore store, RunClock clock, ReadCounter shardReads, SlotRange slots) {
     this.store = store;
     this.clock = clock;
-    this.readProbe = new ReadProbe(store, clock, slots, WAIT_TIMEOUT_NANOS, this::recordRead);
+    this.shardReads = shardReads;
+    this.readProbe =
+        new ReadProbe(store, clock, shardReads, slots, WAIT_TIMEOUT_NANOS, this::recordRead);
     this.readRate = new PeakRate(clock);
     this.diskStall = new SustainedCondition(clock, STALLED_DISK_TIMEOUT_NANOS);
     this.recovery = new SustainedCondition(clock, RECOVERY_NANOS);
@@ -86,8 +90,8 @@ final class StoreMonitor {
   }
 
   LoadGroup startLoad() {
-    if (loadGroups.isEmpty() || loadGroups.getLast().start.nanos != clock.getNanos()) {
-      loadGroups.add(new LoadGroup(new Sample(clock.getNanos(), completedLoadCount)));
+    if (loadGroups.isEmpty() || loadGroups.getLast().startNanos != clock.getNanos()) {
+      loadGroups.add(new LoadGroup(clock.getNanos(), ReadWait.start(clock, shardReads)));
     }
     loadGroups.getLast().pendingCount++;
     return loadGroups.getLast();
@@ -95,7 +99,7 @@ final class StoreMonitor {
 
   void finishLoad(LoadGroup group) {
     group.pendingCount--;
-    completedLoadCount++;
+    shardReads.countRead();
     recordRead();
   }
 
@@ -169,28 +173,23 @@ final class StoreMonitor {
       loadGroups.removeFirst();
     }
     LoadGroup oldest = loadGroups.peekFirst();
-    if (oldest == null || clock.getNanosSince(oldest.start.nanos) < WAIT_TIMEOUT_NANOS) {
+    if (oldest == null || clock.getNanosSince(oldest.startNanos) < WAIT_TIMEOUT_NANOS) {
       return Impairment.NONE;
     }
-    if (clock.getNanosSince(readCompletionNanos) >= WAIT_TIMEOUT_NANOS) {
-      return Impairment.READS_STALLED;
+    if (oldest.readWait.isDiskSlow(WAIT_TIMEOUT_NANOS)) {
+      return clock.getNanosSince(readCompletionNanos) >= WAIT_TIMEOUT_NANOS
+          ? Impairment.READS_STALLED
+          : Impairment.READS_SLOW;
     }
-    return isRateLow(oldest.start, completedLoadCount)
-            || clock.getNanosSince(oldest.start.nanos) >= MAX_LOAD_NANOS
+    return oldest.readWait.getPunctualNanos() >= MAX_LOAD_NANOS
         ? Impairment.READS_SLOW
         : Impairment.NONE;
   }
 
-  /**
-   * A disk that serves slightly fewer loads than arrive takes seconds to reach the timeout. On a
-   * starved thread a late load says nothing about the disk.
-   */
+  /** A disk that serves slightly fewer loads than arrive takes seconds to reach the timeout. */
   private boolean isDiskSuspect() {
     LoadGroup oldest = loadGroups.peekFirst();
-    return oldest != null
-        && clock.getNanosSince(oldest.start.nanos) >= SUSPECT_WAIT_NANOS
-        && isRateLow(oldest.start, completedLoadCount)
-        && clock.getStarvationNanos() < SUSPECT_WAIT_NANOS;
+    return oldest != null && oldest.readWait.isDiskSlow(SUSPECT_WAIT_NANOS);
   }
 
   private Impairment checkWrites() {
@@ -227,6 +226,6 @@ final class StoreMonitor {
 
   private boolean isRateLow(Sample start, long count) {
     long elapsedMillis = Duration.ofNanos(clock.getNanosSince(start.nanos)).toMillis();
-    return (count - start.count) * 1000 < MIN_OPERATIONS_PER_SECOND * elapsedMillis;
+    return (count - start.count) * 1000 < ReadWait.MIN_OPERATIONS_PER_SECOND * elapsedMillis;
   }
 }

@@ -32,6 +32,7 @@ public final class ShardTicker {
   private static final long RECEIVING_TIMEOUT_NANOS = 6 * PERIOD_NANOS;
   private static final long PEER_RETENTION_NANOS = 3 * TickSchedule.STEADY_PERIOD_NANOS;
 
+  private final ReadCounter reads = new ReadCounter();
   private final Scheduler scheduler;
   private final HeartbeatTable heartbeats;
   private final HeartbeatSender sender;
@@ -80,6 +81,10 @@ public final class ShardTicker {
         new HeartbeatTable(scheduler::getNanos, /* partitionCount= */ 1),
         (_, _) -> {},
         MIN_STEADY_REPLICA_COUNT);
+  }
+
+  ReadCounter getReads() {
+    return reads;
   }
 
   HeartbeatTable getHeartbeats() {

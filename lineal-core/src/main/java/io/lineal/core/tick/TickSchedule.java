@@ -147,6 +147,10 @@ public final class TickSchedule {
         : contactNanos;
   }
 
+  public ReadCounter getShardReads() {
+    return ticker.getReads();
+  }
+
   int getPartition() {
     return partition;
   }

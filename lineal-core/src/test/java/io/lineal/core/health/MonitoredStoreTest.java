@@ -6,6 +6,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Impairment;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.tick.ReadCounter;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import java.lang.reflect.InvocationHandler;
@@ -22,7 +23,8 @@ class MonitoredStoreTest {
     RunClock clock = new RunClock(createStub(Scheduler.class, (_, _, _) -> nanos));
     RecordStore fullStore =
         createStub(RecordStore.class, (_, method, _) -> method.getName().equals("isFull"));
-    StoreMonitor monitor = new StoreMonitor(fullStore, clock, new SlotRange(0, Slots.COUNT));
+    StoreMonitor monitor =
+        new StoreMonitor(fullStore, clock, new ReadCounter(), new SlotRange(0, Slots.COUNT));
     RecordStore store = new MonitoredStore(fullStore, monitor);
 
     for (int tickCount = 0; tickCount < 40; tickCount++) {
@@ -30,6 +32,36 @@ class MonitoredStoreTest {
         store.putDelta(Key.of("user"), new byte[100], 0, 100);
       }
       nanos += RunClock.TICK_NANOS;
+      clock.tick();
+      monitor.tick();
+    }
+
+    assertThat(monitor.getImpairment()).isEqualTo(expected);
+  }
+
+  /** One load waits for 40 ticks, while the shard's other replicas complete reads. */
+  @ParameterizedTest
+  @CsvSource({
+    "50, 0, READS_STALLED",
+    "50, 10, READS_STALLED",
+    "50, 100, NONE",
+    "90, 24, NONE",
+    "200, 0, NONE"
+  })
+  void waitingLoadBlamesTheDiskOnlyIfAPunctualShardCompletesFewReads(
+      int tickMillis, int readsPerTick, Impairment expected) {
+    RunClock clock = new RunClock(createStub(Scheduler.class, (_, _, _) -> nanos));
+    RecordStore store = createStub(RecordStore.class, (_, _, _) -> false);
+    ReadCounter shardReads = new ReadCounter();
+    StoreMonitor monitor =
+        new StoreMonitor(store, clock, shardReads, new SlotRange(0, Slots.COUNT));
+    new MonitoredStore(store, monitor).load(Key.of("user"), () -> {});
+
+    for (int tickCount = 0; tickCount < 40; tickCount++) {
+      for (int readCount = 0; readCount < readsPerTick; readCount++) {
+        shardReads.countRead();
+      }
+      nanos += tickMillis * 1_000_000L;
       clock.tick();
       monitor.tick();
     }

@@ -25,6 +25,7 @@ final class Announcements {
 
   private final Map<Integer, Entry> entries = new HashMap<>();
   private final long failedTicks;
+  private Set<Integer> slowNodes = Set.of();
 
   private static final class Entry {
     List<ReplicaState> states = List.of();
@@ -62,6 +63,13 @@ final class Announcements {
     entry.indirectTicks = 0;
     entry.states = states;
     entry.heardNodes = Set.copyOf(announcement.heardNodes());
+    return changed;
+  }
+
+  /** Returns true if that changed the snapshot. */
+  boolean setSlowNodes(Set<Integer> nodes) {
+    boolean changed = !nodes.equals(slowNodes);
+    slowNodes = nodes;
     return changed;
   }
 
@@ -156,6 +164,7 @@ final class Announcements {
             failedNodes.add(node);
           }
         });
-    return new SiteHealth(reachableNodes, failedNodes, partlyCutNodes, statesByPartition);
+    return new SiteHealth(
+        reachableNodes, failedNodes, partlyCutNodes, slowNodes, statesByPartition);
   }
 }

@@ -50,6 +50,9 @@ public sealed interface NodeMessage {
    */
   record LogUsages(List<LogUsage> usages) implements NodeMessage {}
 
+  /** H7: sent to every other node of the sender's site, but not at the previous format level. */
+  record DelayReport(ServiceDelay delay, boolean slow) implements NodeMessage {}
+
   default PeerFrame toFrame() {
     try {
       return new PeerFrame(
@@ -96,6 +99,11 @@ public sealed interface NodeMessage {
         output.writeByte(4);
         LogPositions.write(output, committed.positions());
       }
+      case DelayReport report -> {
+        output.writeByte(6);
+        ServiceDelay.write(output, report.delay());
+        output.writeBoolean(report.slow());
+      }
     }
   }
 
@@ -114,6 +122,7 @@ public sealed interface NodeMessage {
       case 3 -> new QueueNodes(QueueNodeList.read(input));
       case 4 -> new CommittedPositions(LogPositions.read(input));
       case 5 -> new LogUsages(MetadataEncoding.readList(input, LogUsage::read));
+      case 6 -> new DelayReport(ServiceDelay.read(input), input.readBoolean());
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

@@ -190,6 +190,8 @@ public final class PlacementService {
     switch (decodeMessage(node, bytes)) {
       case NodeMessage.Announcement announcement ->
           controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement));
+      case NodeMessage.DelayReport report ->
+          controlShard.dispatch(() -> monitor.handleDelayReport(node, report));
       case NodeMessage.Loads report ->
           report.loads().stream()
               .filter(load -> load.partition() < config.partitionCount())

@@ -144,7 +144,7 @@ final class Rebalancer {
                     assignments.get(partition).listNodes().stream()
                         .flatMap(source -> streamRelocations(model, partition, source))
                         .filter(step -> step.gain() > 0 && canCopy(step, copyingNodes))))
-        .filter(step -> step.gain() > 0)
+        .filter(step -> step.gain() > 0 && !health.slowNodes().contains(step.target()))
         .max(BY_GAIN);
   }
 
@@ -247,7 +247,7 @@ final class Rebalancer {
             partition -> {
               Assignment assignment = assignments.get(partition);
               List<Integer> live =
-                  assignment.listNodes().stream().filter(targets::contains).toList();
+                  health.rankNodes(assignment).stream().filter(targets::contains).toList();
               return !assignment.isRelocating()
                   && health.areReadable(live, partition)
                   && live.indexOf(health.findLeader(partition)) == 0;

@@ -1,5 +1,6 @@
 package io.lineal.server.placement;
 
+import io.lineal.config.Assignment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,26 @@ import java.util.Set;
  *
  * @param failedNodes the nodes that have been silent for {@code failover.rebuild_delay}
  * @param partlyCutNodes the reachable nodes that do not hear a node which another one hears
+ * @param slowNodes see {@link SlowNodes}
  * @param statesByPartition by partition and node, the replicas of the reachable nodes
  */
 public record SiteHealth(
     Set<Integer> reachableNodes,
     Set<Integer> failedNodes,
     Set<Integer> partlyCutNodes,
+    Set<Integer> slowNodes,
     Map<Integer, Map<Integer, ReplicaState>> statesByPartition) {
+
+  /**
+   * H7: returns the assigned nodes in the order in which they should lead, which has the slow ones
+   * last. A relocation keeps its order, because it waits for a handover.
+   */
+  List<Integer> rankNodes(Assignment assignment) {
+    List<Integer> nodes = assignment.listNodes();
+    return slowNodes.isEmpty() || assignment.isRelocating()
+        ? nodes
+        : nodes.stream().sorted(Comparator.comparing(slowNodes::contains)).toList();
+  }
 
   ReplicaState getState(int node, int partition) {
     return getStates(partition).getOrDefault(node, ReplicaState.createUnavailable(partition));

@@ -6,6 +6,7 @@ import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Transport;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 
 /**
  * Exchanges announcements within the site, and derives the {@link SiteView} from them and the
@@ -31,6 +33,7 @@ public final class SiteMonitor {
   private final PushPacer pushPacer;
   private final Announcements announcements;
   private final CutPolicy cutPolicy;
+  private final SlowNodes slowNodes;
   private final OneWayCuts oneWayCuts = new OneWayCuts();
   private final AtomicLongArray leaderAnnouncementNanos;
   private final Set<Integer> stalledShards = ConcurrentHashMap.newKeySet();
@@ -58,6 +61,7 @@ public final class SiteMonitor {
     this.pushPacer = new PushPacer(controlShard, onTopologyChange);
     this.announcements = new Announcements(config.settings().rebuildDelay());
     this.cutPolicy = new CutPolicy(announcements);
+    this.slowNodes = new SlowNodes(self.id());
     this.placement = Placement.createInitial(config);
     this.view =
         SiteView.create(config, clusterId, self.site(), placement, announcements.createSnapshot());
@@ -65,6 +69,35 @@ public final class SiteMonitor {
 
   public void start() {
     controlShard.runPeriodically(Announcements.TICK, this::handleTick);
+  }
+
+  /** H7: starts to compare this node with its peers. May be called on any thread. */
+  public void startDelayReports(List<Shard> shards, Supplier<FormatLevel> formatLevel) {
+    for (int index = 0; index < shards.size(); index++) {
+      int shardIndex = index;
+      new DelayMeter(
+              shards.get(index),
+              config.settings().batchInterval(),
+              delay ->
+                  controlShard.executeUnlessShutDown(
+                      () -> slowNodes.setShardDelay(shardIndex, delay)))
+          .start();
+    }
+    controlShard.runPeriodically(SlowNodes.ROUND, () -> reportDelay(formatLevel.get()));
+  }
+
+  private void reportDelay(FormatLevel formatLevel) {
+    if (formatLevel == FormatLevel.CURRENT) {
+      sendToSite(slowNodes.finishRound());
+      refreshViewIf(announcements.setSlowNodes(slowNodes.listNodes()));
+    }
+  }
+
+  void handleDelayReport(int node, NodeMessage.DelayReport report) {
+    if (announcements.getMembers().contains(node)) {
+      slowNodes.handleReport(node, report);
+      refreshViewIf(announcements.setSlowNodes(slowNodes.listNodes()));
+    }
   }
 
   /** May be called on any thread. */
@@ -234,8 +267,12 @@ public final class SiteMonitor {
             states, List.copyOf(announcements.listReachableNodes()), oneWayCuts.listSenders());
     localStatesChanged |= announcements.put(self.id(), announcement);
     refreshViewIf(localStatesChanged);
-    PeerFrame frame = announcement.toFrame();
-    for (StorageNodeConfig node : site.nodes()) {
+    sendToSite(announcement);
+  }
+
+  private void sendToSite(NodeMessage message) {
+    PeerFrame frame = message.toFrame();
+    for (StorageNodeConfig node : placement.getSite(self.site()).nodes()) {
       if (node.id() != self.id()) {
         links.send(node.id(), Transport.Lane.CONTROL, frame);
       }

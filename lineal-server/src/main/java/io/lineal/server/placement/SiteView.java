@@ -41,13 +41,14 @@ public record SiteView(
               ? Collections.nCopies(config.partitionCount(), List.of())
               : listPeerIds(known, new PeerIds(site)));
     }
+    List<Assignment> assignments = placement.getSite(site).partitions();
     List<List<Integer>> localNodes = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
     List<Topology.Partition> partitions = new ArrayList<>();
     for (int partition = 0; partition < config.partitionCount(); partition++) {
       List<Integer> nodes =
           Stream.concat(
-                  replicaNodes.get(site).get(partition).stream(),
+                  health.rankNodes(assignments.get(partition)).stream(),
                   health.getStates(partition).keySet().stream())
               .distinct()
               .toList();
@@ -91,6 +92,22 @@ public record SiteView(
 
   public List<Integer> getReplicaNodes(int site, int partition) {
     return replicaNodes.get(site).get(partition);
+  }
+
+  /** Returns the partitions that {@code node} should lead now. */
+  public List<Integer> listPreferredPartitions(int node) {
+    SitePlacement local = getLocalPlacement();
+    return local.listPartitions(node).stream()
+        .filter(
+            partition -> {
+              Assignment assignment = local.partitions().get(partition);
+              return node
+                  == (assignment.isRelocating()
+                          ? assignment.listFinalNodes()
+                          : health.rankNodes(assignment))
+                      .getFirst();
+            })
+        .toList();
   }
 
   public Set<Integer> getReachableNodes() {

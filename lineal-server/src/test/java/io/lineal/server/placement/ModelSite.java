@@ -147,7 +147,7 @@ final class ModelSite {
       }
       states.put(partition, byNode);
     }
-    return new SiteHealth(reachable, Set.copyOf(failedNodes), Set.of(), states);
+    return new SiteHealth(reachable, Set.copyOf(failedNodes), Set.of(), Set.of(), states);
   }
 
   private static StorageNodeConfig createNode(int id, String host) {

@@ -38,7 +38,8 @@ class RelocationProgressTest {
 
   private static Assignment advanceRelocation(
       Map<Integer, ReplicaState> states, Set<Integer> drainingNodes) {
-    SiteHealth health = new SiteHealth(states.keySet(), Set.of(), Set.of(), Map.of(0, states));
+    SiteHealth health =
+        new SiteHealth(states.keySet(), Set.of(), Set.of(), Set.of(), Map.of(0, states));
     return new RelocationProgress(health, drainingNodes).advanceRelocation(0, RELOCATION);
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -35,6 +36,17 @@ class SiteViewTest {
     assertThat(createView().topology().partitions().getFirst().replicas())
         .extracting(Topology.Replica::leader)
         .containsExactly(false, true);
+  }
+
+  @Test
+  void slowNodeRanksLastUnlessAllReplicasAreSlow() {
+    announcements.setSlowNodes(Set.of(0));
+    assertThat(createView().getReplicaNodes(0, 0)).containsExactly(1, 0);
+    assertThat(createView().listPreferredPartitions(0)).isEmpty();
+    assertThat(createView().listPreferredPartitions(1)).containsExactly(0);
+
+    announcements.setSlowNodes(Set.of(0, 1));
+    assertThat(createView().getReplicaNodes(0, 0)).containsExactly(0, 1);
   }
 
   @Test

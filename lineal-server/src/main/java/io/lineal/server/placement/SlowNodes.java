@@ -1,0 +1,137 @@
+package io.lineal.server.placement;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * H7: the nodes of the site that should not lead. Each node decides that for itself, by comparing
+ * its {@link ServiceDelay} with that of its median peer, so a delay that all share makes none slow
+ * (journal/slow-machines.md).
+ */
+final class SlowNodes {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+
+  static final Duration ROUND = Duration.ofSeconds(1);
+
+  /** The node's delay is the median of this many rounds, so no single pause changes it. */
+  private static final int WINDOW_ROUNDS = 11;
+
+  /** A delay that all nodes share shows in the peers' reports up to two rounds later. */
+  private static final int SLOW_ROUNDS = 3;
+
+  private static final int REPORT_VALIDITY_ROUNDS = 5;
+  private static final double SLOW_FACTOR = 2;
+  private static final double SLOW_MARGIN_NANOS = 750_000;
+  private static final double RECOVERED_FACTOR = 1.25;
+  private static final double RECOVERED_MARGIN_NANOS = SLOW_MARGIN_NANOS / 2;
+
+  // A node can be slow only while it leads, so each relapse makes its recovery longer.
+  private static final int MIN_RECOVERY_ROUNDS = 5;
+  private static final int MAX_RECOVERY_ROUNDS = 640;
+  private static final int RELAPSE_FACTOR = 4;
+  private static final int RELAPSE_ROUNDS = 300;
+
+  /** The part of a node's work that comes with its leaders. */
+  private static final double LEADER_SHARE = 0.5;
+
+  private record Received(NodeMessage.DelayReport report, long round) {}
+
+  private final int self;
+  private final Map<Integer, Received> receivedByNode = new HashMap<>();
+  private final Map<Integer, ServiceDelay> delaysByShard = new HashMap<>();
+  private final Deque<ServiceDelay> window = new ArrayDeque<>();
+  private long round;
+  private long relapseEndRound;
+  private int recoveryRounds;
+
+  /** The consecutive rounds that have contradicted {@link #slow}. */
+  private int contraryRoundCount;
+
+  private boolean slow;
+
+  SlowNodes(int self) {
+    this.self = self;
+  }
+
+  void setShardDelay(int shardIndex, ServiceDelay delay) {
+    delaysByShard.put(shardIndex, delay);
+  }
+
+  void handleReport(int node, NodeMessage.DelayReport report) {
+    receivedByNode.put(node, new Received(report, round));
+  }
+
+  Set<Integer> listNodes() {
+    Set<Integer> nodes = new HashSet<>();
+    receivedByNode.forEach(
+        (node, received) -> {
+          if (received.report().slow()) {
+            nodes.add(node);
+          }
+        });
+    if (slow) {
+      nodes.add(self);
+    }
+    return nodes;
+  }
+
+  /** Judges this node, and returns the report for its peers. */
+  NodeMessage.DelayReport finishRound() {
+    round++;
+    receivedByNode.values().removeIf(received -> round - received.round() > REPORT_VALIDITY_ROUNDS);
+    window.add(
+        delaysByShard.values().stream().reduce(ServiceDelay.NONE, ServiceDelay::combineWorst));
+    if (window.size() > WINDOW_ROUNDS) {
+      window.remove();
+    }
+    ServiceDelay own = computeMedian(window);
+    List<ServiceDelay> peers =
+        receivedByNode.values().stream().map(received -> received.report().delay()).toList();
+    if (window.size() == WINDOW_ROUNDS && !peers.isEmpty()) {
+      compareDelays(own, computeMedian(peers), peers.size());
+    }
+    return new NodeMessage.DelayReport(own, slow);
+  }
+
+  private void compareDelays(ServiceDelay own, ServiceDelay peer, int peerCount) {
+    // Each partition goes to one thread, so more than two peers do not divide the load further.
+    double movedUtilization = LEADER_SHARE * own.utilization() / Math.min(peerCount, 2);
+    double maxStallNanos =
+        slow
+            ? RECOVERED_FACTOR * (double) peer.predictWaitNanos(0) + RECOVERED_MARGIN_NANOS
+            : SLOW_FACTOR * (double) peer.predictWaitNanos(movedUtilization) + SLOW_MARGIN_NANOS;
+    boolean isLate = (double) own.stallNanos() > maxStallNanos;
+    contraryRoundCount = isLate == slow ? 0 : contraryRoundCount + 1;
+    if (contraryRoundCount < (slow ? recoveryRounds : SLOW_ROUNDS)) {
+      return;
+    }
+    slow = isLate;
+    contraryRoundCount = 0;
+    if (slow) {
+      recoveryRounds =
+          round < relapseEndRound
+              ? Math.min(RELAPSE_FACTOR * recoveryRounds, MAX_RECOVERY_ROUNDS)
+              : MIN_RECOVERY_ROUNDS;
+      LOG.warn("This node is slow, and hands over: {}; its median peer has {}", own, peer);
+    } else {
+      relapseEndRound = round + RELAPSE_ROUNDS;
+      LOG.info("This node is no longer slow: {}; its median peer has {}", own, peer);
+    }
+  }
+
+  private static ServiceDelay computeMedian(Collection<ServiceDelay> delays) {
+    int index = delays.size() / 2;
+    return new ServiceDelay(
+        delays.stream().mapToLong(ServiceDelay::stallNanos).sorted().toArray()[index],
+        delays.stream().mapToDouble(ServiceDelay::utilization).sorted().toArray()[index]);
+  }
+}
