@@ -64,6 +64,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The first start of a site with many queue nodes](queue-first-start.md)
 - [Queue groups](queue-groups.md)
 - [The queue's use of the disk](queue-disk-use.md)
+- [The queue's cost with many partitions](queue-many-partitions.md)
 - [One pool of log space for all partitions](log-space-pool.md)
 - [The bookie's input buffer](queue-input-buffer.md)
 

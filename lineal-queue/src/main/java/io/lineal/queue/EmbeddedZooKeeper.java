@@ -74,6 +74,7 @@ final class EmbeddedZooKeeper implements Closeable {
 
   private record Run(QuorumPeer peer, ZooKeeperDatabase database, QueueMembership membership) {}
 
+  private final QueueMetadataCache metadataCache = new QueueMetadataCache();
   private final QueueNodeSettings settings;
   private final Supplier<QueueNodeIdentity> identity;
   private final ZooKeeperFiles files;
@@ -303,7 +304,7 @@ final class EmbeddedZooKeeper implements Closeable {
     if (!isServing(current)) {
       return null;
     }
-    QueueMetadata metadata = QueueMetadata.read(current.database().getDataTree());
+    QueueMetadata metadata = metadataCache.readMetadata(current.database().getDataTree());
     return isServing(current) ? metadata : null;
   }
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The nodes that have proved their identity and have answered in the last 600 ms, with their space.
@@ -26,6 +27,9 @@ public final class ReachableNodes {
 
   private final Map<String, SpaceReport> reportsByNodeId;
 
+  /** Many logs have the same ensemble. */
+  private final Map<List<String>, Majority> majorityByEnsemble = new ConcurrentHashMap<>();
+
   private ReachableNodes(Map<String, SpaceReport> reportsByNodeId) {
     this.reportsByNodeId = reportsByNodeId;
   }
@@ -40,6 +44,10 @@ public final class ReachableNodes {
   }
 
   public Majority findMajority(List<String> ensemble) {
+    return majorityByEnsemble.computeIfAbsent(ensemble, this::computeMajority);
+  }
+
+  private Majority computeMajority(List<String> ensemble) {
     List<SpaceReport> reports =
         ensemble.stream().filter(reportsByNodeId::containsKey).map(reportsByNodeId::get).toList();
     int rank = ensemble.size() / 2;

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +183,9 @@ public final class LedgerServer implements Closeable {
     }
 
     private void sendMessage(LedgerMessage message) {
-      if (!channel.isActive()
+      if (message instanceof AddResult && !loop.inEventLoop()) {
+        sendFromLoop(message);
+      } else if (!channel.isActive()
           || !session.isWelcomeCurrent()
           || channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
         var _ = channel.close();
@@ -190,6 +193,15 @@ public final class LedgerServer implements Closeable {
         sender.queueMessage(message);
       } else {
         sender.sendMessage(message);
+      }
+    }
+
+    /** The journal's thread completes many entries at once, whose results then share a buffer. */
+    private void sendFromLoop(LedgerMessage message) {
+      try {
+        loop.execute(() -> sendMessage(message));
+      } catch (RejectedExecutionException e) {
+        LOG.debug("Dropped a reply, because the server has stopped", e);
       }
     }
 
