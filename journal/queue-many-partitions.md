@@ -31,6 +31,11 @@ These were measured only together. No message or stored format changed, so they 
 **Wrong guess: frames.** I expected to need a new message for a batch of entries. A frame's header is 5 bytes, and the cost was Netty's handling of each, which a shared buffer removes.
 I had not suspected the index.
 
+## Searches for the trim point
+
+Each leader searched its log every 2 s, with about ten reads, because the bound for feeds moves with every entry. With more than 16 partitions it now waits up to 10 s, until the log has grown by an eighth of its retention.
+At the load above, in one run each, the queue's read threads fell from 0.047 to 0.012 cores, and the storage nodes' virtual threads from 0.061 to 0.017. The later build also lets steady replicas search that rarely.
+
 ## Failover
 
 The same site at 2,000 writes/s, with a load average of 109: after SIGKILL of a node that led 128 partitions, the slowest write took 688 ms, in one run. The other nodes saw its sockets close after 455 ms. The fences that I read in the log took 93 to 144 ms,
@@ -46,4 +51,4 @@ with their recoveries and ZooKeeper writes. They run concurrently, and the journ
 
 ## What stands in the way
 
-The number of entries and of syncs. With 256 partitions the main job at 600,000/s had twice the disk operations of 4 partitions, and the journals' threads took 2.4 cores instead of about 1.
+The number of entries and of syncs. With 256 partitions the main job at 600,000/s had twice the disk operations of 4 partitions, and the journals' threads took 2.4 cores instead of about 1. That was before the rarer searches.

@@ -34,6 +34,14 @@ final class LogTrimmer {
   /** H6: a search reads about ten entries, whatever the rate of the log. */
   private static final long STEADY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /**
+   * With more partitions, a log is searched that rarely until it has grown by a part of its
+   * retention.
+   */
+  private static final int MAX_EAGER_PARTITION_COUNT = 16;
+
+  private static final int GROWTH_DIVISOR = 8;
+
   private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofMinutes(1).toMillis();
 
   private final ReplicaView replica;
@@ -50,6 +58,7 @@ final class LogTrimmer {
   private long trimmedBytes;
   private long previousSequence;
   private long searchNanos;
+  private long searchEndOffset;
   private long futureDatedPosition;
   private boolean searching;
   private boolean closed;
@@ -161,14 +170,11 @@ final class LogTrimmer {
         computeStoredBytes() >= runtime.settings().getLogLimits().maxBytes()
             || isSpaceLow()
             || backlogLimit.isReached(commitLog.getEntryOverheadBytes()));
-    long intervalNanos =
-        isNearlyFull()
-            ? URGENT_INTERVAL_NANOS
-            : runtime.ticks().isSteady() ? STEADY_INTERVAL_NANOS : INTERVAL_NANOS;
-    if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
+    if (searching || !runtime.hasReached(searchNanos + computeIntervalNanos())) {
       return;
     }
     searchNanos = runtime.getNanos();
+    searchEndOffset = computeEndOffset();
     // Only changes make a checkpoint due, so a log of barriers would wait for the periodic one.
     if (computeStoredBytes() > getNearlyFullBytes()
         && computeOffset(replica.state().getPosition() - replica.getCheckpoint().position(), 0)
@@ -185,6 +191,22 @@ final class LogTrimmer {
       searching = true;
       findFirstKeptEntry(bounds);
     }
+  }
+
+  private long computeEndOffset() {
+    return computeOffset(
+        replica.state().getPosition(), replica.state().getProgress().loggedBytes());
+  }
+
+  private long computeIntervalNanos() {
+    if (isNearlyFull()) {
+      return URGENT_INTERVAL_NANOS;
+    }
+    boolean hasLittleToTrim =
+        runtime.settings().partitionCount() > MAX_EAGER_PARTITION_COUNT
+            && computeEndOffset() - searchEndOffset
+                < runtime.settings().getLogLimits().retentionBytes() / GROWTH_DIVISOR;
+    return hasLittleToTrim || runtime.ticks().isSteady() ? STEADY_INTERVAL_NANOS : INTERVAL_NANOS;
   }
 
   private Bounds computeBounds() {
@@ -234,11 +256,7 @@ final class LogTrimmer {
         requiredSequence,
         sites.stream().mapToLong(this::getCheckpointedSequence).min().orElse(Long.MAX_VALUE),
         expiredBytes,
-        computeStoredBytes() > getNearlyFullBytes()
-            ? computeOffset(
-                    replica.state().getPosition(), replica.state().getProgress().loggedBytes())
-                - getNearlyFullBytes()
-            : 0,
+        computeStoredBytes() > getNearlyFullBytes() ? computeEndOffset() - getNearlyFullBytes() : 0,
         FeedRetention.compute(replica));
   }
 
