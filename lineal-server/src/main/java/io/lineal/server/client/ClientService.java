@@ -4,7 +4,6 @@ import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
-import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,6 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.security.AccessException;
 import io.lineal.security.Principal;
-import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.net.Shard;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

@@ -75,7 +75,7 @@ public final class MonitoringEvents implements AutoCloseable {
   }
 
   /** Blocks while the file is written. */
-  void setVerification(Verification result) {
+  public void setVerification(Verification result) {
     synchronized (this) {
       verifications.put(result.partition(), result);
     }

@@ -1,4 +1,4 @@
-package io.lineal.server.diagnosis;
+package io.lineal.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +10,7 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
+import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.replica.DigestComputations;
 import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.status.DigestProgress;
