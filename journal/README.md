@@ -78,6 +78,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Overlapping checkpoints](overlapping-checkpoints.md)
 - [Writing back deltas](delta-write-back.md)
 - [The store's CPU time and fixed costs](store-costs.md)
+- [Write-back on a disk that slows down](disk-congestion.md)
+- [Failing over with more data than cache](warm-standbys.md)
 - [Four times more data than memory](beyond-memory.md)
 - [An index that outgrows the cache](oversized-index.md)
 - [The seconds after the hot set shifts](hot-set-shift.md)

@@ -109,6 +109,31 @@ By arithmetic, a standby that keeps its deltas only on disk would write 440, and
 
 **Discards.** Each checkpoint truncates a reused file to its partial segment. Whether that delays the queue's syncs on a file system with `discard` was not measured, because the disk was shared with other work.
 
+## A second attempt at restarts and at 600 bytes
+
+Same benchmark, one run each. CPU times varied by 20% between runs of one build, so only the byte counts compare.
+
+| Cached case | Read before the store serves | Written per write |
+| --- | --- | --- |
+| Before | 263 MB in 2,390 reads | 277 |
+| Recovery looks a key up in the index only for its last delta. Those for all deltas were 22% of its samples | 264 MB | 277 |
+| **Also: of each 1,024 dirty records, a flush writes the deltas first** | **93 MB in 762 reads** | 278 |
+
+The runs need no second open segment, and no new format. 0.2.1 read 13 MB, so a restart still reads more. The CPU time to open did not fall measurably: 0.9 to 1.0 s in all three.
+
+| Sixfold case | Written per write | Memory of deltas per record | Reads that miss |
+| --- | --- | --- | --- |
+| **As it is** | 783 | 189 | 37.4% |
+| The cleaner lets deltas reach 86% of their limit instead of 79% | 740 | 205 | 37.7% |
+| Also a limit of 90% of the memory instead of 70% | 673 | 240 | |
+
+So even a store with nearly no record cache misses 600. The second row was not kept: it leaves less room for postponing the cleaner when the hot set shifts.
+By arithmetic, merging each record at its third update, instead of by segment, needs as much memory and adds a random read for each merge.
+
+**A cleaner that falls behind.** It had one read in flight, which takes two passes of a busy shard, while a replay applies 128 changes in each. Deltas then reach their limit, and updates read their records.
+An urgent cleaner now has four reads in flight, and is urgent from 92% of the deltas' limit. With 100,000 writes/s into 66,000 records and 22 MiB, the second round's updates that needed a read fell from 2.5% to 0. The simulated owner is never busy, so that shows only the second change.
+The warm-up uses the same four reads, in steps of 64 entries instead of 192.
+
 ## Planted bugs
 
 One at a time, against `PowerLossTest` with three seeds, `DiskFaultTest`, `WriteBackTest` and `KeyIndexTest`. They caught 10 of 15, and now catch all.

@@ -49,6 +49,17 @@ With these changes, two runs of 30 minutes did 39,750 and 36,500 operations/s pe
 148 and 109 of 180 windows passed, against 16 of 60. [The manual](../docs/performance.md#the-whole-density) has their other figures. The hot set shifts in one window of six,
 so a run in which every shift fails has at most 150. A third run, with [smaller index leaves](index-directory.md), averaged 4.8 cores in its first 18 minutes. Its report was lost.
 
+## After the read path was rebuilt
+
+One undisturbed run each on an idle machine, at 190,000 operations/s, with 6 million records and the cache scaled to 1,181 MiB. Both met every limit. They are too short to judge the shifts or a steady state of cleaning.
+
+| Shards per node; cycle | Duration | Server cores | Operations/s per core | Read p99; write p99, ms |
+| --- | --- | --- | --- | --- |
+| 4; 500 us | 60 s | 5.16 | 36,800 | 2.9; 11.8 |
+| **2; 800 us, the defaults** | 40 s | 3.44 | 55,150 | 4.3; 12.7 |
+
+The builds differ too. In the first run `sendto` took 0.79 cores and `io_submit` 0.56, both mostly per call, so fewer and longer cycles are the likely cause.
+
 ## A burst that never ends
 
 The pause for read bursts had a fault, which a reviewer found under steady writes with 32 MB of cache. The cleaner measured its backlog only between segments, so a walk that paused

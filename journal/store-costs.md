@@ -59,4 +59,4 @@ Together they brought the node with 256 partitions to 2,183 MiB. Each replica st
 ## Reads in flight
 
 A shard kept 24 disk reads in flight, a number chosen for eight shards on one disk. A model tester's failover with two shards refused reads for 20 s, and with 64 for only 2 s. A node now divides 96 among its shards, within 24 to 64 each.
-I did not repeat that test, because the disk was shared with other work.
+The limit [now also follows the loop's passes](warm-standbys.md#the-other-changes).

@@ -59,6 +59,9 @@ final class SimulatedStore implements RecordStore {
   private long loadLatencyNanos;
   private int loadCount;
   private boolean requiresLoads;
+  private List<Key> hitSample = List.of();
+  private int hitsPerKey;
+  private List<Key> hotKeys = List.of();
 
   /** {@code onChange} sees each value that could survive a crash. */
   SimulatedStore(
@@ -260,9 +263,33 @@ final class SimulatedStore implements RecordStore {
     onCached.run();
   }
 
+  /** Makes every sample {@code keys}, and the store one with more records than cache. */
+  void setHitSample(List<Key> keys) {
+    hitSample = keys;
+  }
+
+  int getHitsPerKey() {
+    return hitsPerKey;
+  }
+
+  List<Key> getHotKeys() {
+    return hotKeys;
+  }
+
+  @Override
+  public List<Key> takeHitSample(int newHitsPerKey) {
+    hitsPerKey = newHitsPerKey;
+    return hitSample;
+  }
+
+  @Override
+  public void cacheHotKeys(List<Key> keys) {
+    hotKeys = keys;
+  }
+
   @Override
   public boolean isFullyCached() {
-    return Set.copyOf(cachedKeys).containsAll(disk.getKeys());
+    return hitSample.isEmpty() && Set.copyOf(cachedKeys).containsAll(disk.getKeys());
   }
 
   /** Omits some keys during faults, as a bounded search does, so that requests find them first. */

@@ -43,6 +43,21 @@ final class WriteBackTest {
     pool.close();
   }
 
+  @Test
+  void restartReadsDeltasWithoutTheRecordsOfTheSameCheckpoint() throws IOException {
+    putRecords(FIELD_COUNT);
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      changeRecord(createKey(index), createFields(index % 2 == 0 ? 1 : FIELD_COUNT));
+    }
+    machine.blocking.flush();
+    long readBytes = directory.readBytes;
+
+    restartMachine();
+
+    assertThat(directory.readBytes - readBytes).isLessThan(RECORD_COUNT * RECORD_BYTES / 8);
+    verifyRecords();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FIELD_COUNT, 62, 63, 200})
   void checkpointWritesOnlyOverwrittenResizedAndAddedFields(int fieldCount) throws IOException {

@@ -394,6 +394,10 @@ public final class RecordLog {
     }
     commitNanos = tasks.getNanos();
     List<Segment> retired = segments.removeRetired();
+    if (open == null && retired.isEmpty()) {
+      writes.submit(() -> {}, onDurable); // An earlier commit may still be in progress.
+      return;
+    }
     writeManifest(
         () -> {
           if (open != null) {
