@@ -104,6 +104,12 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
   private @Nullable Integer siteCount;
 
   @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The partitions of the temporary cluster. Default: one per shard of a site.")
+  private @Nullable Integer partitionCount;
+
+  @Option(
       names = "--previous-release",
       paramLabel = "DIRECTORY",
       description = "For an upgrade: the lib directory of the previous release, with its jars.")
@@ -213,7 +219,7 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
     return new ClusterOptions(
-        null, true, siteCount, null, null, null, null, basePort, allSettings, secure);
+        null, true, siteCount, null, null, null, partitionCount, basePort, allSettings, secure);
   }
 
   private void checkRange(String option, int value, int max) {
