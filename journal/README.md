@@ -163,4 +163,5 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Reviews of the operations features, and of the purge and erasure](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)
 - [An independent check of 0.3.0](independent-check.md)
+- [A second independent check of 0.3.0](second-independent-check.md)
 - [Conflicting promises](conflicting-promises.md)
