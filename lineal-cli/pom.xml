@@ -105,6 +105,7 @@
                 <copyForLinux artifact="org.rocksdb:rocksdbjni" nativeFiles="*-linux64.so,*-linux-aarch64.so"/>
                 <copyForLinux artifact="org.xerial.snappy:snappy-java" nativeFiles="**/Linux/x86_64/*,**/Linux/aarch64/*"/>
                 <copyForLinux artifact="at.yawk.lz4:lz4-java" nativeFiles="**/linux/amd64/*,**/linux/aarch64/*"/>
+                <copyForLinux artifact="com.github.luben:zstd-jni" nativeFiles="linux/amd64/*,linux/aarch64/*"/>
               </target>
             </configuration>
           </execution>

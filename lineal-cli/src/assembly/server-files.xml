@@ -38,6 +38,7 @@
         <exclude>org.rocksdb:rocksdbjni</exclude>
         <exclude>org.xerial.snappy:snappy-java</exclude>
         <exclude>at.yawk.lz4:lz4-java</exclude>
+        <exclude>com.github.luben:zstd-jni</exclude>
         <exclude>io.netty:*:jar:osx-*:*</exclude>
         <exclude>io.netty:*:jar:windows-*:*</exclude>
         <!-- Only compilers need these. -->

@@ -8,10 +8,12 @@ import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Status;
 import io.lineal.transfer.load.RestoreAdmin;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +29,13 @@ public final class Backup {
   private static final Duration CLOCK_TICK_WAIT = Duration.ofMillis(2);
 
   private final LinealClient client;
+  private final BackupDirectory root;
+  private final @Nullable BackupPart part;
+  private final List<Integer> partitions;
+
+  /** The directory of the chain: {@code root}, or that of the part. */
   private final BackupDirectory directory;
+
   private final LongConsumer onProgress;
 
   /**
@@ -44,24 +52,49 @@ public final class Backup {
 
   /** {@code onProgress} receives the number of events written so far. */
   public Backup(LinealClient client, Path directory, LongConsumer onProgress) {
+    this(client, directory, /* part= */ null, onProgress);
+  }
+
+  /** Backs up only the partitions of {@code part}, unless that is null. */
+  public Backup(
+      LinealClient client, Path directory, @Nullable BackupPart part, LongConsumer onProgress) {
+    int partitionCount = client.getAdmin().getPartitionCount();
+    if (part != null && part.count() > partitionCount) {
+      throw new IllegalArgumentException(
+          "--part names %s parts, but the cluster has only %s partitions"
+              .formatted(part.count(), partitionCount));
+    }
     this.client = client;
-    this.directory = new BackupDirectory(directory);
+    this.root = new BackupDirectory(directory);
+    this.part = part;
+    this.partitions = IncrementManifest.listPartitions(part, partitionCount);
+    this.directory = part == null ? root : root.getPartDirectory(part.index(), part.count());
     this.onProgress = onProgress;
   }
 
-  /** Continues the earlier increments only after checking everything that a restore would. */
+  /** Continues the earlier increments only if {@link ChainChecker} finds no damage. */
   public Result writeIncrement() throws IOException, InterruptedException {
+    return writeIncrement(/* verifyAll= */ false);
+  }
+
+  /** With {@code verifyAll}, it first checks every byte that a restore would read. */
+  public Result writeIncrement(boolean verifyAll) throws IOException, InterruptedException {
+    checkDivision();
     try (FileChannel _ = directory.acquireLock()) {
+      checkIncrements();
       int number = directory.findLastNumber();
       Path target = directory.getIncrementDirectory(number + 1);
       if (number == 0) {
         return writeIncrement(target, /* previous= */ null, /* restartCause= */ null);
       }
-      checkCluster();
       List<Increment> chain;
       try {
         chain = directory.readChain(number);
-        Increment.verifyChecksums(chain);
+        if (verifyAll) {
+          new ChainChecker(chain).checkAllFiles();
+        } else {
+          new ChainChecker(chain).checkChangedFilesAndScrub(ChainChecker.MIN_SCRUB_BYTES);
+        }
       } catch (DamagedBackupException e) {
         return writeIncrement(target, /* previous= */ null, e.getMessage());
       }
@@ -80,12 +113,45 @@ public final class Backup {
     }
   }
 
-  private void checkCluster() throws IOException {
+  /** Runs before the part's directory is created, which would make a mixed backup unusable. */
+  private void checkDivision() throws IOException, InterruptedException {
+    if (part != null
+        && new RestoreAdmin(client.getAdmin()).fetchFormatLevel() != FormatLevel.CURRENT) {
+      throw new IOException(
+          "--part needs `upgrade finalize`, because 0.2.1 cannot restore a divided backup");
+    }
+    if (Files.notExists(root.root())) {
+      return;
+    }
+    int partCount = root.findPartCount();
+    if (partCount > 0 && (part == null || part.count() != partCount)) {
+      throw new IOException(
+          "%s holds a backup of %s parts; pass --part I/%s, or use a new directory"
+              .formatted(root.root(), partCount, partCount));
+    }
+    if (part != null && root.findLastNumber() > 0) {
+      throw new IOException(
+          root.root() + " holds an undivided backup; omit --part, or use a new directory");
+    }
+  }
+
+  private void checkIncrements() throws IOException {
     for (Increment increment : directory.readIntactManifests()) {
-      if (FeedPosition.parse(increment.manifest().endPosition()).getClusterId()
-          != client.awaitClusterId()) {
+      IncrementManifest manifest = increment.manifest();
+      if (manifest.parseClusterId() != client.awaitClusterId()) {
         throw new IOException(
             directory.root() + " holds the backup of another cluster; use a new directory");
+      }
+      if (part == null) {
+        directory.checkUndivided(increment);
+      } else {
+        directory.checkPart(increment);
+      }
+      // If a name were used twice, a restore could not tell that one part is outdated.
+      if (part != null && part.equals(manifest.part()) && manifest.missingSites().isEmpty()) {
+        throw new IOException(
+            "%s has completed run %s; give each run a new name"
+                .formatted(increment.directory(), part.run()));
       }
     }
   }
@@ -111,7 +177,8 @@ public final class Backup {
    * snapshot could have a value that another site had already deleted.
    */
   private boolean awaitEarlierWrites() throws InterruptedException {
-    ChangeFeed feed = ChangeFeed.openCurrentForBackup(client);
+    ChangeFeed feed =
+        ChangeFeed.openCurrentForBackup(client, partitions.getFirst(), partitions.size());
     BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
     while (bounded.nextBatch() != null) {
       onProgress.accept(0);
@@ -131,14 +198,19 @@ public final class Backup {
       boolean hasEarlierWrites)
       throws IOException, InterruptedException {
     int partitionCount = client.getAdmin().getPartitionCount();
+    // A cluster that can be rolled back must keep a backup that 0.2.1 reads.
+    boolean isCompressed =
+        part != null
+            || (previous != null && previous.isCompressed())
+            || new RestoreAdmin(client.getAdmin()).fetchFormatLevel() == FormatLevel.CURRENT;
     FeedPosition position =
         previous == null
-            ? FeedPosition.createEmpty(client)
+            ? FeedPosition.createEmpty(partitions.size())
             : FeedPosition.parse(previous.endPosition());
-    ChangeFeed feed = ChangeFeed.openForBackup(client, position);
-    TimeRange range = new TimeRange(partitionCount, previous);
-    SkipCounter skips = new SkipCounter(partitionCount);
-    try (IncrementWriter writer = new IncrementWriter(target, partitionCount)) {
+    ChangeFeed feed = ChangeFeed.openForBackup(client, partitions.getFirst(), position);
+    TimeRange range = new TimeRange(partitions.size(), previous);
+    SkipCounter skips = new SkipCounter(partitions.getFirst(), partitionCount);
+    try (IncrementWriter writer = new IncrementWriter(target, partitions, isCompressed)) {
       BoundedFeed bounded = copyEvents(feed, writer, range, skips);
       List<String> missingSites =
           bounded.listMissingSites().stream().map(client::getSiteName).toList();
@@ -168,9 +240,11 @@ public final class Backup {
               range.computeUntilMillis(watermarkMillis),
               range.getEndMillis(),
               writer.getEventCount(),
-              writer.getByteCount(),
+              writer.awaitByteCount(),
               skips.getSkippedPartitionCount(),
-              missingSites);
+              missingSites,
+              writer.getUncompressedSizes(),
+              part);
       return new Result(writer.commit(manifest), restartCause, range.hasClockStep());
     }
   }

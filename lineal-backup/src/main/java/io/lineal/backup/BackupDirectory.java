@@ -10,10 +10,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A chain of increments, numbered from 1, and a note of each restore that was made from it. */
+/**
+ * A chain of increments, numbered from 1, and a note of each restore that was made from it. A
+ * divided backup has no increments itself, but a directory with a chain for each part.
+ */
 record BackupDirectory(Path root) {
   static final String PARTIAL_NAME = "partial";
 
@@ -37,6 +41,51 @@ record BackupDirectory(Path root) {
 
   Path getIncrementDirectory(int number) {
     return root.resolve(String.format(Locale.ROOT, "%06d", number));
+  }
+
+  BackupDirectory getPartDirectory(int index, int count) {
+    return new BackupDirectory(root.resolve(BackupPart.formatDirectoryName(index, count)));
+  }
+
+  /** Returns the number of parts that the backup is divided into, or 0 if it is not. */
+  int findPartCount() throws IOException {
+    List<Path> parts = listPartPaths();
+    List<Integer> counts =
+        parts.stream()
+            .map(path -> BackupPart.DIRECTORY_NAME.matcher(path.getFileName().toString()))
+            .filter(Matcher::matches)
+            .map(name -> Integer.parseInt(name.group(1)))
+            .distinct()
+            .toList();
+    if (counts.size() > 1 || (counts.size() == 1 && findLastNumber() > 0)) {
+      throw new IOException(
+          "%s holds backups that are divided differently: %s%s"
+              .formatted(
+                  root,
+                  parts.stream().map(Path::getFileName).toList(),
+                  findLastNumber() > 0 ? ", and undivided increments" : ""));
+    }
+    return counts.isEmpty() ? 0 : counts.getFirst();
+  }
+
+  /** Throws unless {@code increment} is of the part that this directory is named after. */
+  void checkPart(Increment increment) throws IOException {
+    BackupPart part = increment.manifest().part();
+    if (part == null || !root.endsWith(part.formatDirectoryName())) {
+      throw new IOException(
+          "%s belongs to %s"
+              .formatted(
+                  increment.directory(),
+                  part == null ? "an undivided backup" : part.formatDirectoryName()));
+    }
+  }
+
+  /** Throws if {@code increment} is of a part, which lacks the other partitions. */
+  void checkUndivided(Increment increment) throws IOException {
+    if (increment.manifest().part() != null) {
+      throw new IOException(
+          root + " is one part of a divided backup; name the directory that has the parts");
+    }
   }
 
   int findLastNumber() throws IOException {
@@ -70,6 +119,25 @@ record BackupDirectory(Path root) {
       }
     }
     return increments;
+  }
+
+  /** Like {@link #readIntactManifests}, with the increments of every part. */
+  List<Increment> readIntactManifestsOfAllParts() throws IOException {
+    List<Increment> increments = readIntactManifests();
+    for (Path part : listPartPaths()) {
+      increments.addAll(new BackupDirectory(part).readIntactManifests());
+    }
+    return increments;
+  }
+
+  private List<Path> listPartPaths() throws IOException {
+    try (Stream<Path> paths = Files.list(root)) {
+      return paths
+          .filter(
+              path -> BackupPart.DIRECTORY_NAME.matcher(path.getFileName().toString()).matches())
+          .sorted()
+          .toList();
+    }
   }
 
   int[] listRestoredGenerations() throws IOException {

@@ -23,15 +23,16 @@ final class Buckets implements Closeable {
     directory = new ScratchDirectory(parentDirectory);
   }
 
-  /** An event file, none of whose writes was made after {@code maxTimeMillis}. */
-  record Source(Path file, long maxTimeMillis) {}
+  /**
+   * An event file, none of whose writes was made after {@code maxTimeMillis}.
+   *
+   * @param byteCount the size of its events before compression
+   */
+  record Source(Path file, long byteCount, long maxTimeMillis) {}
 
   /** Returns files of about {@code bucketBytes} that hold the events of {@code sources}. */
   List<Path> splitFiles(List<Source> sources, long bucketBytes) throws IOException {
-    long byteCount = 0;
-    for (Source source : sources) {
-      byteCount += Files.size(source.file());
-    }
+    long byteCount = sources.stream().mapToLong(Source::byteCount).sum();
     return splitFiles(sources, byteCount / bucketBytes + 1, /* hashDivisor= */ 1);
   }
 
@@ -63,7 +64,7 @@ final class Buckets implements Closeable {
     for (Path file : files) {
       buckets.addAll(
           splitFiles(
-              List.of(new Source(file, Long.MAX_VALUE)),
+              List.of(new Source(file, Files.size(file), Long.MAX_VALUE)),
               Math.ceilDiv(bucketCount, fileCount),
               hashDivisor * fileCount));
       Files.delete(file);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The SHA-256 of each file of an increment, in the format that {@code sha256sum -c} reads. */
@@ -48,10 +48,17 @@ final class Checksums {
     return (String.join("\n", lines) + "\n").getBytes(ISO_8859_1);
   }
 
-  void verifyFile(Path file) throws IOException {
+  /** Returns a text that changes with any checksum. */
+  String computeDigest() {
+    return HexFormat.of().formatHex(createDigest().digest(encode()));
+  }
+
+  /** Returns the {@link BlockChecksums} of {@code file}. */
+  List<Long> verifyFile(Path file) throws IOException {
+    BlockChecksums blockChecksums = new BlockChecksums();
     MessageDigest digest = createDigest();
     try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
-      input.transferTo(OutputStream.nullOutputStream());
+      input.transferTo(blockChecksums);
     } catch (IOException e) {
       throw describeReadFailure(file, e);
     }
@@ -59,9 +66,10 @@ final class Checksums {
       throw new DamagedBackupException(
           "%s does not match its checksum in %s".formatted(file, FILE_NAME));
     }
+    return blockChecksums.getValues();
   }
 
-  private static DamagedBackupException describeReadFailure(Path file, IOException failure) {
+  static DamagedBackupException describeReadFailure(Path file, IOException failure) {
     return new DamagedBackupException(
         failure instanceof NoSuchFileException
             ? file + " is missing"

@@ -1,30 +1,61 @@
 package io.lineal.backup;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 
 /**
  * A file of feed entries. Each is a u8 kind, an i64 time, a u16 key length, an i32 record length,
- * the key and the record. The integers are big-endian.
+ * the key and the record. The integers are big-endian. A file whose name ends in {@code .zst} has
+ * those bytes as a sequence of Zstandard frames.
  */
 final class EventFile {
   private static final int HEADER_BYTES = 1 + Long.BYTES + Short.BYTES + Integer.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final ChangePage.Kind[] KINDS = ChangePage.Kind.values();
+  private static final String COMPRESSED_SUFFIX = ".zst";
+
+  /** See journal/backup-cost.md for the other levels and algorithms. */
+  private static final int COMPRESSION_LEVEL = 1;
 
   private EventFile() {}
 
   interface Visitor {
     void visitEntry(ChangePage.Entry entry) throws IOException;
+  }
+
+  static String formatName(int partition, boolean isCompressed) {
+    return String.format(
+        Locale.ROOT, "partition-%04d.events%s", partition, isCompressed ? COMPRESSED_SUFFIX : "");
+  }
+
+  /** Returns the bytes that append {@code entries} to a file. */
+  static byte[] encodeEntries(List<ChangePage.Entry> entries, boolean isCompressed)
+      throws IOException {
+    ByteArrayOutputStream bytes =
+        new ByteArrayOutputStream(entries.stream().mapToInt(EventFile::computeLength).sum());
+    try (Writer writer = new Writer(bytes)) {
+      for (ChangePage.Entry entry : entries) {
+        writer.writeEntry(entry);
+      }
+    }
+    return isCompressed
+        ? Zstd.compress(bytes.toByteArray(), COMPRESSION_LEVEL)
+        : bytes.toByteArray();
   }
 
   static int computeLength(ChangePage.Entry entry) {
@@ -34,7 +65,7 @@ final class EventFile {
   /** Reads a file whose checksum has been verified. */
   static void readEntries(Path file, Visitor visitor) throws IOException {
     try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+        new DataInputStream(new BufferedInputStream(openFile(file), BUFFER_BYTES))) {
       for (int kind = input.read(); kind >= 0; kind = input.read()) {
         long timeMillis = input.readLong();
         byte[] key = new byte[input.readUnsignedShort()];
@@ -44,6 +75,13 @@ final class EventFile {
         visitor.visitEntry(new ChangePage.Entry(KINDS[kind], Key.wrap(key), timeMillis, record));
       }
     }
+  }
+
+  private static InputStream openFile(Path file) throws IOException {
+    InputStream input = Files.newInputStream(file);
+    return file.toString().endsWith(COMPRESSED_SUFFIX)
+        ? new ZstdInputStreamNoFinalizer(input)
+        : input;
   }
 
   static final class Writer implements Closeable {

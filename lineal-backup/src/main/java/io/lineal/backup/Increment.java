@@ -8,12 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.Set;
 
 /** One finished run of a backup: a directory with a file of events for each partition. */
 public record Increment(Path directory, IncrementManifest manifest) {
   private static final int POSITION_DIGEST_BYTES = 16;
+
+  interface FileVisitor {
+    void visitFile(Path file) throws IOException;
+  }
 
   static Increment read(Path directory) throws IOException {
     if (Files.notExists(directory)) {
@@ -24,21 +27,39 @@ public record Increment(Path directory, IncrementManifest manifest) {
     return new Increment(directory, IncrementManifest.read(manifestFile));
   }
 
-  static Path getEventFile(Path directory, int partition) {
-    return directory.resolve(String.format(Locale.ROOT, "partition-%04d.events", partition));
+  Path getEventFile(int partition) {
+    return directory.resolve(EventFile.formatName(partition, manifest.isCompressed()));
   }
 
-  /** Reads every byte of {@code increments}, several files at a time. */
-  static void verifyChecksums(List<Increment> increments) throws IOException {
+  /** Returns the size of the partition's events before compression. */
+  long readEventBytes(int partition) throws IOException {
+    return manifest.isCompressed()
+        ? manifest.uncompressedSizes().get(manifest.listPartitions().indexOf(partition))
+        : Files.size(getEventFile(partition));
+  }
+
+  /**
+   * Reads every byte that {@code increments} have of {@code partitions}, several files at a time.
+   */
+  static void verifyChecksums(List<Increment> increments, List<Integer> partitions)
+      throws IOException {
     for (Increment increment : increments) {
-      Checksums checksums = Checksums.read(increment.directory);
-      try {
-        IntStream.range(0, increment.manifest.partitionCount())
-            .parallel()
-            .forEach(partition -> increment.verifyEventFile(checksums, partition));
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      }
+      increment.visitEventFiles(partitions, Checksums.read(increment.directory)::verifyFile);
+    }
+  }
+
+  /** Returns those of {@code partitions} that this increment has. */
+  List<Integer> selectPartitions(List<Integer> partitions) {
+    return partitions.stream().filter(Set.copyOf(manifest.listPartitions())::contains).toList();
+  }
+
+  /** Calls {@code visitor} from several threads. */
+  void visitEventFiles(List<Integer> partitions, FileVisitor visitor) throws IOException {
+    try {
+      selectPartitions(partitions).parallelStream()
+          .forEach(partition -> visitEventFile(visitor, partition));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
@@ -52,9 +73,9 @@ public record Increment(Path directory, IncrementManifest manifest) {
     return Integer.parseInt(directory.getFileName().toString());
   }
 
-  private void verifyEventFile(Checksums checksums, int partition) {
+  private void visitEventFile(FileVisitor visitor, int partition) {
     try {
-      checksums.verifyFile(getEventFile(directory, partition));
+      visitor.visitFile(getEventFile(partition));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,15 +1,18 @@
 package io.lineal.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.lineal.client.FeedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes one increment.
@@ -22,8 +25,12 @@ import java.util.Locale;
  *     site was unreachable since before then, or a clock was set.
  * @param endMillis the nodes' time at its end, before which all its writes were made whatever time
  *     they have; 0 in format 2
+ * @param byteCount the size of the event files
  * @param skippedPartitionCount the partitions whose logs no longer reached the previous increment
  * @param missingSites the sites whose recent writes it lacks; absent in format 2
+ * @param uncompressedSizes the size of each event file before compression; absent, as 0.2.1
+ *     requires, if the files are not compressed
+ * @param part absent unless the backup is divided. The positions and files are then that part's.
  */
 public record IncrementManifest(
     int format,
@@ -38,11 +45,18 @@ public record IncrementManifest(
     long eventCount,
     long byteCount,
     int skippedPartitionCount,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> missingSites) {
-  /** Covers every file of an increment. Version 4 added updates with an expiry time. */
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> missingSites,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Long> uncompressedSizes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPart part) {
+  /**
+   * Covers every file of an increment. Version 4 added compression, parts, and updates with an
+   * expiry time.
+   */
   public static final int FORMAT_VERSION = 4;
 
-  static final int FORMAT_VERSION_WITHOUT_EXPIRING_UPDATES = 3;
+  /** The highest version that 0.2.1 reads. */
+  static final int PREVIOUS_FORMAT_VERSION = 3;
 
   private static final int MIN_FORMAT_VERSION = 2;
 
@@ -73,6 +87,25 @@ public record IncrementManifest(
 
   boolean isFull() {
     return startPosition.isEmpty();
+  }
+
+  boolean isCompressed() {
+    return !uncompressedSizes.isEmpty();
+  }
+
+  /** Returns the partitions that the increment has, which are consecutive. */
+  List<Integer> listPartitions() {
+    return listPartitions(part, partitionCount);
+  }
+
+  static List<Integer> listPartitions(@Nullable BackupPart part, int partitionCount) {
+    return part == null
+        ? BackupPart.listPartitions(0, 1, partitionCount)
+        : BackupPart.listPartitions(part.index(), part.count(), partitionCount);
+  }
+
+  long parseClusterId() {
+    return FeedPosition.parse(endPosition).getClusterId();
   }
 
   boolean coversTime(Instant time) {

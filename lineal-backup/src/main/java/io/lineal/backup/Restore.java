@@ -81,7 +81,7 @@ public final class Restore {
   public Result restorePart(Path temporaryDirectory, int partIndex, int partCount)
       throws IOException, InterruptedException {
     new ScratchDirectory(temporaryDirectory).close();
-    point.verifyChecksums();
+    point.verifyPart(partIndex, partCount);
     while (admin.fetchPhase().compareTo(RestorePhase.LOADING) < 0) {
       onWait.accept("waiting for part 1 to check and close the cluster");
       Thread.sleep(PART_POLL_INTERVAL);
@@ -109,6 +109,9 @@ public final class Restore {
     if (keepClosed && point.hasTime()) {
       throw new IllegalArgumentException(
           "--keep-closed excludes --time, which only the last pass can have");
+    }
+    if (keepClosed && point.isDivided()) {
+      throw new IllegalArgumentException("--keep-closed needs a backup that is not divided");
     }
     // Fails before the cluster is closed if the directory is unusable.
     new ScratchDirectory(temporaryDirectory).close();

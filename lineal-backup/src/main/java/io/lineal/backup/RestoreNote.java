@@ -192,7 +192,7 @@ final class RestoreNote {
   }
 
   private static String describePosition(RestorePoint point) {
-    return POSITION_SEPARATOR + point.getLastIncrement().computePositionDigest();
+    return POSITION_SEPARATOR + point.computePositionDigest();
   }
 
   private void appendLine(String line) throws IOException {

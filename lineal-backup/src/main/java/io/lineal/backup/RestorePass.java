@@ -63,11 +63,7 @@ final class RestorePass implements LoadListener {
   void loadRecords(Path temporaryDirectory, int partIndex, int partCount)
       throws IOException, InterruptedException {
     String input =
-        List.of(
-                point.describePoint(),
-                point.getLastIncrement().computePositionDigest(),
-                masterSites)
-            .toString();
+        List.of(point.describePoint(), point.computePositionDigest(), masterSites).toString();
     LoadPart part = new LoadPart(partIndex, partCount, BulkLoad.computeId(input), /* inputId= */ 0);
     new BulkLoad(client, part, this)
         .loadRows(sink -> readRows(temporaryDirectory, part, sink), RestorePhase.STARTED);

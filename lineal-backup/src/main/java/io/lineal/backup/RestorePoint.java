@@ -14,7 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a backup holds at one time, or at its end. It needs no cluster. */
@@ -25,6 +25,11 @@ public final class RestorePoint {
   private static final long BUCKET_BYTES = 32 << 20;
 
   private final BackupDirectory directory;
+
+  /** One for each part of a divided backup, or else only one. */
+  private final List<List<Increment>> chains;
+
+  /** The first of {@code chains}. Only an undivided backup is restored in several passes. */
   private final List<Increment> chain;
 
   /** The part of {@code chain} that is read. */
@@ -43,9 +48,13 @@ public final class RestorePoint {
   }
 
   private RestorePoint(
-      BackupDirectory directory, List<Increment> chain, int skippedCount, @Nullable Instant time) {
+      BackupDirectory directory,
+      List<List<Increment>> chains,
+      int skippedCount,
+      @Nullable Instant time) {
     this.directory = directory;
-    this.chain = chain;
+    this.chains = chains;
+    this.chain = chains.getFirst();
     this.increments = chain.subList(skippedCount, chain.size());
     this.time = time;
   }
@@ -62,7 +71,29 @@ public final class RestorePoint {
   /** If {@code incrementNumber} is not null, the point is in that increment or at its end. */
   public static RestorePoint select(
       Path root, @Nullable Instant time, @Nullable Integer incrementNumber) throws IOException {
+    return select(root, time, incrementNumber, /* run= */ null);
+  }
+
+  /** {@code run} selects the increments of a divided backup, whose numbers can differ by part. */
+  public static RestorePoint select(
+      Path root, @Nullable Instant time, @Nullable Integer incrementNumber, @Nullable String run)
+      throws IOException {
     BackupDirectory directory = new BackupDirectory(root);
+    int partCount = directory.findPartCount();
+    if (partCount > 0 && incrementNumber != null) {
+      throw new IllegalArgumentException(root + " is divided; pass --run instead of --increment");
+    }
+    if (partCount > 0) {
+      return new RestorePoint(
+          directory,
+          PartChains.selectChains(directory, partCount, time, run),
+          /* skippedCount= */ 0,
+          time);
+    }
+    if (run != null) {
+      throw new IllegalArgumentException(
+          root + " is not divided; pass --increment instead of --run");
+    }
     int lastNumber = directory.findLastNumber();
     if (lastNumber == 0) {
       throw new IOException(root + " holds no finished backup");
@@ -75,10 +106,12 @@ public final class RestorePoint {
               : List.of(Increment.read(directory.getIncrementDirectory(number)));
       number = findIncrement(root, candidates, time).getNumber();
     }
-    return new RestorePoint(directory, directory.readChain(number), /* skippedCount= */ 0, time);
+    List<Increment> chain = directory.readChain(number);
+    directory.checkUndivided(chain.getLast());
+    return new RestorePoint(directory, List.of(chain), /* skippedCount= */ 0, time);
   }
 
-  private static Increment findIncrement(Path root, List<Increment> candidates, Instant time)
+  static Increment findIncrement(Path root, List<Increment> candidates, Instant time)
       throws IOException {
     List<Increment> matches =
         candidates.stream().filter(increment -> increment.manifest().coversTime(time)).toList();
@@ -95,7 +128,7 @@ public final class RestorePoint {
                         < matches.getFirst().manifest().restorableUntilMillis()
                     && !match.equals(matches.getFirst()))) {
       throw new IOException(
-          "%s is in the increments %s of %s, because the nodes' clocks were set back; choose one with --increment"
+          "%s is in the increments %s of %s, because the nodes' clocks were set back; choose one with --increment, or with --run if the backup is divided"
               .formatted(time, matches.stream().map(Increment::getNumber).toList(), root));
     }
     return matches.getFirst();
@@ -103,6 +136,9 @@ public final class RestorePoint {
 
   /** Returns this point without the increments up to {@code appliedNumber}. */
   RestorePoint skipIncrements(int appliedNumber) throws IOException {
+    if (isDivided()) {
+      throw new IOException("cannot resume: the earlier passes were from an undivided backup");
+    }
     if (getIncrementNumber() < appliedNumber
         || (getIncrementNumber() == appliedNumber && hasTime())) {
       throw new IOException("cannot resume: the cluster already has increment " + appliedNumber);
@@ -118,7 +154,7 @@ public final class RestorePoint {
           "the cluster already has increment " + appliedNumber + ", which ends after " + time);
     }
     return new RestorePoint(
-        directory, chain, appliedNumber - chain.getFirst().getNumber() + 1, time);
+        directory, chains, appliedNumber - chain.getFirst().getNumber() + 1, time);
   }
 
   /** Returns a time that no write of the increments up to {@code number} exceeds. */
@@ -128,13 +164,12 @@ public final class RestorePoint {
     }
     // Format 2 has no end, and its range ends before its last write if it lacks a site.
     List<Increment> applied = chain.subList(0, chain.indexOf(getIncrement(number)) + 1);
-    Increment.verifyChecksums(applied);
+    Increment.verifyChecksums(applied, getPartitions(0, 1));
     LongAccumulator maxMillis = new LongAccumulator(Math::max, 0);
     for (Increment increment : applied) {
       for (int partition = 0; partition < getManifest().partitionCount(); partition++) {
         EventFile.readEntries(
-            Increment.getEventFile(increment.directory(), partition),
-            entry -> maxMillis.accumulate(entry.timeMillis()));
+            increment.getEventFile(partition), entry -> maxMillis.accumulate(entry.timeMillis()));
       }
     }
     return maxMillis.get();
@@ -165,7 +200,7 @@ public final class RestorePoint {
   List<String> listSiteNames() {
     List<String> names =
         new ArrayList<>(Collections.nCopies(Limits.MAX_SITE_COUNT, SiteNames.NONE));
-    for (Increment increment : chain) {
+    for (Increment increment : chains.stream().flatMap(List::stream).toList()) {
       List<String> current = increment.manifest().siteNames();
       SiteNames.listIds(current).forEach(site -> names.set(site, current.get(site)));
     }
@@ -177,12 +212,43 @@ public final class RestorePoint {
   }
 
   public void verifyChecksums() throws IOException {
-    Increment.verifyChecksums(increments);
+    verifyPart(0, 1);
+  }
+
+  /** Verifies only the files that {@link #readPart} reads. */
+  void verifyPart(int partIndex, int partCount) throws IOException {
+    verifyPartitions(getPartitions(partIndex, partCount));
+  }
+
+  private void verifyPartitions(List<Integer> partitions) throws IOException {
+    for (List<Increment> readIncrements : listReadIncrements()) {
+      Increment.verifyChecksums(readIncrements, partitions);
+    }
+  }
+
+  private List<List<Increment>> listReadIncrements() {
+    return isDivided() ? chains : List.of(increments);
+  }
+
+  boolean isDivided() {
+    return getManifest().part() != null;
+  }
+
+  /** Identifies the last increment of every part. */
+  String computePositionDigest() {
+    return chains.stream()
+        .map(part -> part.getLast().computePositionDigest())
+        .collect(Collectors.joining());
   }
 
   /** Returns the sites that were unreachable or lagging, and whose last writes this point lacks. */
   public List<String> getMissingSites() {
-    return time == null ? getManifest().missingSites() : List.of();
+    return time == null
+        ? chains.stream()
+            .flatMap(part -> part.getLast().manifest().missingSites().stream())
+            .distinct()
+            .toList()
+        : List.of();
   }
 
   /**
@@ -204,10 +270,7 @@ public final class RestorePoint {
   }
 
   private List<Integer> getPartitions(int partIndex, int partCount) {
-    int count = getManifest().partitionCount();
-    return IntStream.range(count * partIndex / partCount, count * (partIndex + 1) / partCount)
-        .boxed()
-        .toList();
+    return BackupPart.listPartitions(partIndex, partCount, getManifest().partitionCount());
   }
 
   /** Like {@link #readRecords}, for a point that may be from {@link #skipIncrements}. */
@@ -247,8 +310,12 @@ public final class RestorePoint {
 
   /** Returns a text that is equal only for restore points with the same records. */
   public String describePoint() {
-    return time != null
-        ? time.toString()
+    if (time != null) {
+      return time.toString();
+    }
+    BackupPart part = getManifest().part();
+    return part != null
+        ? "the end of run " + part.run()
         : "the end of increment " + getLastIncrement().directory().getFileName();
   }
 
@@ -260,7 +327,16 @@ public final class RestorePoint {
     return getLastIncrement().manifest();
   }
 
-  private List<Buckets.Source> listGroupFiles(List<Integer> group) {
+  private List<Buckets.Source> listGroupFiles(List<Integer> group) throws IOException {
+    List<Buckets.Source> sources = new ArrayList<>();
+    for (List<Increment> readIncrements : listReadIncrements()) {
+      sources.addAll(listFiles(readIncrements, group));
+    }
+    return sources;
+  }
+
+  private static List<Buckets.Source> listFiles(List<Increment> increments, List<Integer> group)
+      throws IOException {
     List<Buckets.Source> sources = new ArrayList<>();
     // A write precedes the end of its own increment and of each later one, whatever its time says.
     long maxTimeMillis = Long.MAX_VALUE;
@@ -268,10 +344,12 @@ public final class RestorePoint {
       if (increment.manifest().endMillis() != 0) {
         maxTimeMillis = Math.min(maxTimeMillis, increment.manifest().endMillis());
       }
-      for (int partition : group) {
+      for (int partition : increment.selectPartitions(group)) {
         sources.add(
             new Buckets.Source(
-                Increment.getEventFile(increment.directory(), partition), maxTimeMillis));
+                increment.getEventFile(partition),
+                increment.readEventBytes(partition),
+                maxTimeMillis));
       }
     }
     return sources.reversed();

@@ -13,6 +13,7 @@ import java.util.Locale;
 final class SkipCounter {
   private static final int MAX_SKIP_COUNT = 3;
 
+  private final int firstPartition;
   private final BitSet skippedPartitions = new BitSet();
 
   /** For each partition, the skips since it last made progress. */
@@ -21,14 +22,16 @@ final class SkipCounter {
   /** For each partition, the furthest slot of any snapshot since it was last current. */
   private final int[] reachedSlots;
 
-  SkipCounter(int partitionCount) {
+  /** A batch has its partition's index relative to {@code firstPartition}. */
+  SkipCounter(int firstPartition, int partitionCount) {
+    this.firstPartition = firstPartition;
     skipCounts = new int[partitionCount];
     reachedSlots = new int[partitionCount];
   }
 
   /** Throws if the partition of {@code batch} keeps skipping without progress in between. */
   void addBatch(ChangeBatch batch) throws IOException {
-    int partition = batch.partition();
+    int partition = firstPartition + batch.partition();
     FeedCursor.Snapshot snapshot =
         FeedCursor.parse(batch.page().position(), partition, skipCounts.length).snapshot();
     if (batch.hasSkipped()) {

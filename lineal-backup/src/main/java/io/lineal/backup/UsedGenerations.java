@@ -1,6 +1,5 @@
 package io.lineal.backup;
 
-import io.lineal.client.FeedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +59,8 @@ final class UsedGenerations {
 
   /** If the increments are symbolic links, their own directory and its neighbors count too. */
   private static List<Usage> readNeighbors(Path root, RestorePoint point) throws IOException {
-    Path linkedRoot = point.getLastIncrement().directory().toRealPath().resolveSibling("");
+    Path linkedChain = point.getLastIncrement().directory().toRealPath().resolveSibling("");
+    Path linkedRoot = point.isDivided() ? linkedChain.resolveSibling("") : linkedChain;
     Set<Path> candidates = new LinkedHashSet<>(List.of(linkedRoot));
     for (Path parent : List.of(root.resolve(".."), linkedRoot.resolve(".."))) {
       if (Files.isReadable(parent)) {
@@ -96,9 +96,9 @@ final class UsedGenerations {
         }
       }
     }
-    for (Increment increment : directory.readIntactManifests()) {
+    for (Increment increment : directory.readIntactManifestsOfAllParts()) {
       generation = Math.max(generation, increment.manifest().generation());
-      clusterIds.add(FeedPosition.parse(increment.manifest().endPosition()).getClusterId());
+      clusterIds.add(increment.manifest().parseClusterId());
     }
     return new Usage(directory.root(), generation, clusterIds);
   }

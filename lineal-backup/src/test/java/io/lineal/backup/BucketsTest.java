@@ -108,7 +108,8 @@ class BucketsTest {
 
   private static List<Path> splitFile(Buckets buckets, Path file) throws IOException {
     return buckets.splitFiles(
-        List.of(new Buckets.Source(file, Long.MAX_VALUE)), Files.size(file) / 2000);
+        List.of(new Buckets.Source(file, Files.size(file), Long.MAX_VALUE)),
+        Files.size(file) / 2000);
   }
 
   private Path writeEvents() throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.ChangePage.Entry;
 import io.lineal.protocol.ChangePage.Kind;
@@ -38,6 +39,7 @@ class RestorePointTest {
   @TempDir private Path temporaryDirectory;
   private List<String> siteNames = List.of("west");
   private boolean hasEndTime = true;
+  private boolean isCompressed;
 
   /** Covers the times 100 to 300, and, after a skip, 400 to 500. */
   @BeforeEach
@@ -80,6 +82,39 @@ class RestorePointTest {
         .isNotNull()
         .extracting(VersionedRecord::getVersion, VersionedRecord::getExpiryTime)
         .containsExactly(2L, Instant.ofEpochMilli(9000));
+  }
+
+  @Test
+  void compressedIncrementContinuesUncompressedOnes() throws IOException {
+    isCompressed = true;
+    writeIncrement(
+        4, 500, 700, createEntry(DELTA, "c", 2, 650, "y"), createEntry(DELTA, "c", 3, 660, "z"));
+
+    assertThat(readRecords(null)).containsEntry("c", "3 [x, y, z]").hasSize(3);
+    assertThat(root.resolve("000004/partition-0009.events.zst")).isNotEmptyFile();
+    assertThat(RestorePoint.select(root, null).getManifest().format()).isEqualTo(4);
+  }
+
+  /** Release 0.2.1 refuses an unknown property. */
+  @Test
+  void uncompressedManifestHasOnlyThePropertiesOfFormat3() throws IOException {
+    assertThat(
+            new ObjectMapper().readTree(root.resolve("000001/manifest.json").toFile()).fieldNames())
+        .toIterable()
+        .containsExactly(
+            "format",
+            "generation",
+            "site_names",
+            "partition_count",
+            "start_position",
+            "end_position",
+            "restorable_from_millis",
+            "restorable_until_millis",
+            "end_millis",
+            "event_count",
+            "byte_count",
+            "skipped_partition_count",
+            "missing_sites");
   }
 
   private static Entry withExpiry(Entry entry) {
@@ -238,7 +273,22 @@ class RestorePointTest {
 
     assertThat(IncrementManifest.read(file))
         .isEqualTo(
-            new IncrementManifest(2, 0, List.of("west"), 1, "", "p", 1, 2, 0, 3, 4, 0, List.of()));
+            new IncrementManifest(
+                2,
+                0,
+                List.of("west"),
+                1,
+                "",
+                "p",
+                1,
+                2,
+                0,
+                3,
+                4,
+                0,
+                List.of(),
+                List.of(),
+                /* part= */ null));
   }
 
   /** Returns each key's version and field names. */
@@ -268,7 +318,9 @@ class RestorePointTest {
       int number, String startPosition, long fromMillis, long untilMillis, Entry... entries)
       throws IOException {
     Path directory = new BackupDirectory(root).getIncrementDirectory(number);
-    try (IncrementWriter writer = new IncrementWriter(directory, PARTITION_COUNT)) {
+    try (IncrementWriter writer =
+        new IncrementWriter(
+            directory, BackupPart.listPartitions(0, 1, PARTITION_COUNT), isCompressed)) {
       for (Entry entry : entries) {
         writer.writeEntries(entry.key().getBytes()[0] % PARTITION_COUNT, List.of(entry));
       }
@@ -284,9 +336,11 @@ class RestorePointTest {
               untilMillis,
               hasEndTime ? Math.max(fromMillis, untilMillis) + 1 : 0,
               writer.getEventCount(),
-              writer.getByteCount(),
+              writer.awaitByteCount(),
               0,
-              List.of()));
+              List.of(),
+              writer.getUncompressedSizes(),
+              /* part= */ null));
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SkipCounterTest {
-  private final SkipCounter counter = new SkipCounter(/* partitionCount= */ 1);
+  private final SkipCounter counter =
+      new SkipCounter(/* firstPartition= */ 0, /* partitionCount= */ 1);
 
   @Test
   void failsAtTheFourthSkipOfASnapshotThatGetsNoFurther() throws IOException {

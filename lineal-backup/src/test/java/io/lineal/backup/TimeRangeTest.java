@@ -32,7 +32,9 @@ class TimeRangeTest {
               0,
               0,
               0,
-              List.of()));
+              List.of(),
+              List.of(),
+              /* part= */ null));
 
   @Test
   void continuesThePreviousRange() {

@@ -81,7 +81,10 @@ class UsedGenerationsTest {
   private Path writeBackup(String name, long clusterId, int generation) throws IOException {
     Path backup = Files.createDirectories(root.resolve(name));
     try (IncrementWriter writer =
-        new IncrementWriter(new BackupDirectory(backup).getIncrementDirectory(1), 1)) {
+        new IncrementWriter(
+            new BackupDirectory(backup).getIncrementDirectory(1),
+            List.of(0),
+            /* isCompressed= */ false)) {
       writer.commit(
           new IncrementManifest(
               IncrementManifest.FORMAT_VERSION,
@@ -96,7 +99,9 @@ class UsedGenerationsTest {
               0,
               0,
               0,
-              List.of()));
+              List.of(),
+              List.of(),
+              /* part= */ null));
     }
     return backup;
   }

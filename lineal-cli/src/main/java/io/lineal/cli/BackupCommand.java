@@ -1,6 +1,7 @@
 package io.lineal.cli;
 
 import io.lineal.backup.Backup;
+import io.lineal.backup.BackupPart;
 import io.lineal.backup.IncrementManifest;
 import io.lineal.client.LinealClient;
 import io.lineal.server.process.JvmOptions;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -33,6 +35,23 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
   @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
   private Path backupDirectory;
 
+  @Option(
+      names = "--verify",
+      description = "First read and check every byte of the increments since the last full one.")
+  private boolean verifyAll;
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Back up only part I of N, each on its own machine. Needs --run.")
+  private @Nullable String part;
+
+  @Option(
+      names = "--run",
+      paramLabel = "NAME",
+      description = "With --part: a name that is new for each run, and the same for all its parts.")
+  private @Nullable String run;
+
   @Override
   public List<String> getJvmOptions() {
     return JvmOptions.forTransfer();
@@ -44,9 +63,10 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
         new Backup(
                 client,
                 backupDirectory,
+                parsePart(),
                 count ->
                     printProgress(() -> String.format(Locale.ROOT, "%,d events written", count)))
-            .writeIncrement();
+            .writeIncrement(verifyAll);
     Report report = createReport(result);
     printResult(report, formatReport(report));
     if (result.restartCause() != null) {
@@ -71,6 +91,14 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
               + String.join(", ", result.increment().manifest().missingSites()));
     }
     return report.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private @Nullable BackupPart parsePart() {
+    if ((part == null) != (run == null)) {
+      throw new IllegalArgumentException("--part and --run need each other");
+    }
+    PartNumber number = PartNumber.parse(part);
+    return run == null ? null : new BackupPart(number.index(), number.count(), run);
   }
 
   private static Report createReport(Backup.Result result) {

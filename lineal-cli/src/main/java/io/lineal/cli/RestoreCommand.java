@@ -37,6 +37,12 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   private @Nullable Integer incrementNumber;
 
   @Option(
+      names = "--run",
+      paramLabel = "NAME",
+      description = "Like --increment, for a divided backup: the name of one of its runs.")
+  private @Nullable String run;
+
+  @Option(
       names = "--resume",
       description = "Continue a restore that was interrupted or kept closed.")
   private boolean resume;
@@ -56,7 +62,7 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
       names = "--temp-directory",
       paramLabel = "D",
       defaultValue = "${sys:java.io.tmpdir}",
-      description = "Needs room for the backup of eight partitions. Default: ${DEFAULT-VALUE}.")
+      description = "Needs room for eight uncompressed partitions. Default: ${DEFAULT-VALUE}.")
   private Path temporaryDirectory;
 
   @Override
@@ -67,7 +73,7 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
     PartNumber number = PartNumber.parse(part);
-    RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber);
+    RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber, run);
     Restore restore =
         new Restore(
             client,

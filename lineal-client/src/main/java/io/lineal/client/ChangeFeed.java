@@ -2,7 +2,6 @@ package io.lineal.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.OutageTimer;
 import io.lineal.protocol.PullRequest;
@@ -12,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -43,6 +41,7 @@ public final class ChangeFeed {
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
   private final Function<PullRequest, CompletableFuture<ChangePage>> source;
+  private final int firstPartition;
   private final Start start;
   private final boolean forBackup;
   private final List<Partition> partitions = new ArrayList<>();
@@ -71,7 +70,17 @@ public final class ChangeFeed {
       FeedPosition position,
       Start start,
       boolean forBackup) {
+    this(source, /* firstPartition= */ 0, position, start, forBackup);
+  }
+
+  private ChangeFeed(
+      Function<PullRequest, CompletableFuture<ChangePage>> source,
+      int firstPartition,
+      FeedPosition position,
+      Start start,
+      boolean forBackup) {
     this.source = source;
+    this.firstPartition = firstPartition;
     this.start = start;
     this.forBackup = forBackup;
     position
@@ -86,12 +95,26 @@ public final class ChangeFeed {
    * @throws IllegalArgumentException if the position has another partition count than the cluster
    */
   public static ChangeFeed open(LinealClient client, FeedPosition position) {
-    return createFeed(client, position, /* forBackup= */ false);
+    if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
+      throw new IllegalArgumentException("the feed position was issued by another cluster");
+    }
+    return new ChangeFeed(
+        client.getAdmin()::pullChangesAsync, position, Start.SNAPSHOT, /* forBackup= */ false);
   }
 
-  /** Like {@link #open}, but the servers refuse an identity that a backup would be partial for. */
-  public static ChangeFeed openForBackup(LinealClient client, FeedPosition position) {
-    return createFeed(client, position, /* forBackup= */ true);
+  /**
+   * Like {@link #open}, but the servers refuse an identity that a backup would be partial for. The
+   * feed has as many partitions from {@code firstPartition} on as {@code position} has, and its
+   * batches number them from 0.
+   */
+  public static ChangeFeed openForBackup(
+      LinealClient client, int firstPartition, FeedPosition position) {
+    return new ChangeFeed(
+        client.getAdmin()::pullChangesAsync,
+        firstPartition,
+        position,
+        Start.SNAPSHOT,
+        /* forBackup= */ true);
   }
 
   /** Returns the position after what the client's site has applied, to watch only later writes. */
@@ -99,10 +122,12 @@ public final class ChangeFeed {
     return open(client, FeedPosition.createEmpty(client)).fetchCurrentPosition();
   }
 
-  /** Like {@link #openForBackup}, at the result of {@link #fetchCurrentPosition(LinealClient)}. */
-  public static ChangeFeed openCurrentForBackup(LinealClient client) throws InterruptedException {
-    return openForBackup(
-        client, openForBackup(client, FeedPosition.createEmpty(client)).fetchCurrentPosition());
+  /** Opens a backup's feed of {@code partitionCount} partitions after what the site has applied. */
+  public static ChangeFeed openCurrentForBackup(
+      LinealClient client, int firstPartition, int partitionCount) throws InterruptedException {
+    ChangeFeed empty =
+        openForBackup(client, firstPartition, FeedPosition.createEmpty(partitionCount));
+    return openForBackup(client, firstPartition, empty.fetchCurrentPosition());
   }
 
   private FeedPosition fetchCurrentPosition() throws InterruptedException {
@@ -122,8 +147,8 @@ public final class ChangeFeed {
   }
 
   private ChangeFeed createEmptyFeed(Start otherStart) {
-    FeedPosition empty = new FeedPosition(Collections.nCopies(partitions.size(), Bytes.EMPTY));
-    return new ChangeFeed(source, empty, otherStart, forBackup);
+    FeedPosition empty = FeedPosition.createEmpty(partitions.size());
+    return new ChangeFeed(source, firstPartition, empty, otherStart, forBackup);
   }
 
   /** W6: returns, for each partition, a page whose position covers every acknowledged write. */
@@ -139,14 +164,6 @@ public final class ChangeFeed {
       pages[answer.partition().index] = answer.page().join();
     }
     return List.of(pages);
-  }
-
-  private static ChangeFeed createFeed(
-      LinealClient client, FeedPosition position, boolean forBackup) {
-    if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
-      throw new IllegalArgumentException("the feed position was issued by another cluster");
-    }
-    return new ChangeFeed(client.getAdmin()::pullChangesAsync, position, Start.SNAPSHOT, forBackup);
   }
 
   /**
@@ -213,7 +230,9 @@ public final class ChangeFeed {
   @SuppressWarnings("FutureReturnValueIgnored") // The answer carries the outcome.
   private void startPull(Partition partition) {
     CompletableFuture<ChangePage> page =
-        source.apply(new PullRequest(partition.index, partition.position, start, forBackup));
+        source.apply(
+            new PullRequest(
+                firstPartition + partition.index, partition.position, start, forBackup));
     page.whenComplete((result, failure) -> answers.add(new Answer(partition, page)));
   }
 
@@ -245,7 +264,7 @@ public final class ChangeFeed {
           String.format(
               Locale.ROOT,
               "partition %d has been unavailable for %d s: %s",
-              partition.index,
+              firstPartition + partition.index,
               MAX_OUTAGE.toSeconds(),
               refusal.getMessage()));
     }

@@ -22,8 +22,12 @@ public final class FeedPosition {
 
   /** Returns the position of a consumer that has nothing: its feed starts with a snapshot. */
   public static FeedPosition createEmpty(LinealClient client) {
-    return new FeedPosition(
-        Collections.nCopies(client.getAdmin().getPartitionCount(), Bytes.EMPTY));
+    return createEmpty(client.getAdmin().getPartitionCount());
+  }
+
+  /** Like {@link #createEmpty(LinealClient)}, for a feed of {@code partitionCount} partitions. */
+  public static FeedPosition createEmpty(int partitionCount) {
+    return new FeedPosition(Collections.nCopies(partitionCount, Bytes.EMPTY));
   }
 
   /**

@@ -331,7 +331,9 @@ final class AccessRightsTest {
   @Test
   void logsABackupThatIsRefusedAtItsFirstRequest() throws IOException {
     try (LinealClient client = secured.createBuilder(writer).connect()) {
-      assertThatThrownBy(() -> ChangeFeed.openCurrentForBackup(client))
+      assertThatThrownBy(
+              () ->
+                  ChangeFeed.openCurrentForBackup(client, 0, client.getAdmin().getPartitionCount()))
           .hasMessageContaining("lacks the read right");
     }
 

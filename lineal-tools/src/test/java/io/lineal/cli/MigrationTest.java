@@ -99,7 +99,7 @@ final class MigrationTest {
       runAt(restored, "get", "kept").assertFailure(1, "has not finished");
 
       // The last pass reads only its own increment.
-      Files.delete(backup.resolve("000001/partition-0000.events"));
+      Files.delete(backup.resolve("000001/partition-0000.events.zst"));
       runAt(restored, "restore", backup, "--resume").assertSuccess();
 
       assertThat(readRecords(restored, keys)).isEqualTo(readRecords(old, keys));

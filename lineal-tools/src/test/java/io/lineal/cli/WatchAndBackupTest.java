@@ -170,7 +170,7 @@ final class WatchAndBackupTest {
     List<String> keys = importRecords("damaged", 20);
     runWhenReachable(cluster, "backup", backup);
     runWhenReachable(cluster, "backup", backup);
-    Path file = backup.resolve("000001/partition-0001.events");
+    Path file = backup.resolve("000001/partition-0001.events.zst");
     byte[] content = Files.readAllBytes(file);
     content[content.length / 2] ^= 1;
     Files.write(file, content);
@@ -226,6 +226,55 @@ final class WatchAndBackupTest {
     }
   }
 
+  @Test
+  void dividedBackupIsRestoredOnlyFromAllPartsOfOneRunAndCluster() throws IOException {
+    Path backup = directory.resolve("backup");
+    List<String> keys = new ArrayList<>(importRecords("divided", 20));
+    backUpPart(cluster, backup, "1/2", "monday").assertSuccess();
+    runAt(cluster, "restore", backup).assertFailure(1, "part-2-of-2 is missing");
+    runAt(cluster, "restore", backup.resolve("part-1-of-2")).assertFailure(1, "is one part of");
+    runAt(cluster, "backup", backup).assertFailure(1, "pass --part I/2");
+    backUpPart(cluster, backup, "1/1", "monday").assertFailure(1, "pass --part I/2");
+    backUpPart(cluster, backup, "1/3", "monday").assertFailure(2, "only 2 partitions");
+    backUpPart(cluster, backup, "1/2", "monday").assertFailure(1, "give each run a new name");
+    backUpPart(cluster, backup, "2/2", "monday").assertSuccess();
+    List<String> laterKeys = importRecords("divided-later", 20);
+    Instant time = Instant.now();
+    assertThat(backUpPart(cluster, backup, "2/2", "tuesday").parseJson().path("full").asText())
+        .isEqualTo("false");
+    runAt(cluster, "restore", backup).assertFailure(1, "the parts belong to different runs");
+    runAt(cluster, "restore", backup, "--run", "tuesday").assertFailure(1, "no intact increment");
+    assertThat(listKeys(RestorePoint.select(backup, null, null, "monday")))
+        .containsAll(keys)
+        .doesNotContainAnyElementsOf(laterKeys);
+    backUpPart(cluster, backup, "1/2", "tuesday").assertSuccess();
+    keys.addAll(laterKeys);
+    assertThat(listKeys(RestorePoint.select(backup, time))).containsAll(keys);
+
+    try (LocalCluster restored =
+        LocalCluster.start(
+            OPTIONS.withSiteCount(1).withPartitionCount(2).withSetting(Settings.GENERATION, "1"))) {
+      runAt(restored, "restore", backup, "--keep-closed").assertFailure(2, "not divided");
+      runAt(restored, "restore", backup).assertSuccess();
+      Path other = directory.resolve("other");
+      backUpPart(restored, other, "1/2", "tuesday").assertSuccess();
+      backUpPart(restored, other, "2/2", "tuesday").assertSuccess();
+      assertThat(listKeys(other)).containsAll(keys);
+
+      Files.move(other.resolve("part-2-of-2"), directory.resolve("removed"));
+      Path part = Files.move(backup.resolve("part-2-of-2"), other.resolve("part-2-of-2"));
+      runAt(restored, "restore", other).assertFailure(1, "the parts belong to different clusters");
+      Files.move(part, directory.resolve("foreign"));
+      Files.createSymbolicLink(part, other.resolve("part-1-of-2"));
+      runAt(restored, "restore", other).assertFailure(1, "belongs to part-1-of-2");
+    }
+  }
+
+  private static CommandResult backUpPart(
+      LocalCluster source, Path backup, String part, String run) {
+    return runAt(source, "backup", backup, "--part", part, "--run", run);
+  }
+
   private List<String> importRecords(String prefix, int count) throws IOException {
     List<String> keys = IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
     String row = "{\"key\": \"%s\", \"bio\": \"" + "x".repeat(500) + "\"}";
@@ -239,8 +288,11 @@ final class WatchAndBackupTest {
   }
 
   private Set<String> listKeys(Path backup) throws IOException {
+    return listKeys(RestorePoint.select(backup, null));
+  }
+
+  private Set<String> listKeys(RestorePoint point) throws IOException {
     Set<String> keys = new HashSet<>();
-    RestorePoint point = RestorePoint.select(backup, null);
     point.verifyChecksums();
     point.readRecords(directory, record -> keys.add(record.getKey().toString()));
     return keys;

@@ -50,6 +50,15 @@ public record RestoreAdmin(Admin admin) {
     return fetchStatuses().getFirst().generation();
   }
 
+  /** Returns {@code CURRENT} once any node has it, after which there is no rollback. */
+  public FormatLevel fetchFormatLevel() throws IOException, InterruptedException {
+    int currentVersion = LogEntry.getFormatVersion(FormatLevel.CURRENT);
+    return fetchStatuses().stream()
+            .anyMatch(status -> status.formats().getOrDefault("log_entry", 0) >= currentVersion)
+        ? FormatLevel.CURRENT
+        : FormatLevel.PREVIOUS;
+  }
+
   /** Returns the latest phase of any partition. */
   public RestorePhase fetchPhase() throws IOException, InterruptedException {
     return Collections.max(fetchPhases());
@@ -88,9 +97,7 @@ public record RestoreAdmin(Admin admin) {
         || !fetchEnds().isZero()) {
       return Optional.of("it has been written to, or has lost a site");
     }
-    int currentVersion = LogEntry.getFormatVersion(FormatLevel.CURRENT);
-    if (fetchStatuses().stream()
-        .noneMatch(status -> status.formats().getOrDefault("log_entry", 0) >= currentVersion)) {
+    if (fetchFormatLevel() != FormatLevel.CURRENT) {
       return Optional.of("its upgrade has not been finalized");
     }
     return fetchAllConditions().stream().anyMatch(condition -> !condition.drainedSites().isEmpty())
