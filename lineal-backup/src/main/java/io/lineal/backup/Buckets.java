@@ -1,12 +1,14 @@
 package io.lineal.backup;
 
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.Key;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Temporary event files, each of which has all events of its keys, in their order. */
 final class Buckets implements Closeable {
@@ -17,9 +19,16 @@ final class Buckets implements Closeable {
   private static final long HASH_SEED = 0;
 
   private final ScratchDirectory directory;
+  private final Predicate<Key> keyFilter;
   private final List<EventFile.Writer> writers = new ArrayList<>();
 
   Buckets(Path parentDirectory) throws IOException {
+    this(parentDirectory, _ -> true);
+  }
+
+  /** The buckets get only the events whose key passes {@code keyFilter}. */
+  Buckets(Path parentDirectory, Predicate<Key> keyFilter) throws IOException {
+    this.keyFilter = keyFilter;
     directory = new ScratchDirectory(parentDirectory);
   }
 
@@ -48,13 +57,14 @@ final class Buckets implements Closeable {
     for (Source source : sources) {
       EventFile.readEntries(
           source.file(),
-          entry ->
+          entry -> {
+            if (keyFilter.test(entry.key())) {
+              long hash = Math.floorDiv(entry.key().computeHash(HASH_SEED), hashDivisor);
               writers
-                  .get(
-                      Math.floorMod(
-                          Math.floorDiv(entry.key().computeHash(HASH_SEED), hashDivisor),
-                          fileCount))
-                  .writeEntry(limitTime(entry, source.maxTimeMillis())));
+                  .get(Math.floorMod(hash, fileCount))
+                  .writeEntry(limitTime(entry, source.maxTimeMillis()));
+            }
+          });
     }
     closeWriters();
     if (fileCount == bucketCount) {

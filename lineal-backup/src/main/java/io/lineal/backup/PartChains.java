@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class PartChains {
     checkEqual(
         chains,
         "clusters",
-        last -> "cluster %016x".formatted(last.manifest().parseClusterId()),
+        last -> "cluster " + HexFormat.of().toHexDigits(last.manifest().parseClusterId()),
         "");
     if (time == null) {
       checkEqual(

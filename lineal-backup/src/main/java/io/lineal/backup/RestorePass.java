@@ -125,8 +125,7 @@ final class RestorePass implements LoadListener {
       submitWrite(record.getKey(), Write.delete().ifRestoringChanges(), 0, record.getMasterSite());
       return;
     }
-    byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
-    byte[] fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
+    byte[] fields = copyFields(record);
     // A cluster without records may have tombstones, such as those of a smoke test.
     Write write = Write.replace(fields).withExpiryTime(record.getExpiryTime());
     submitWrite(
@@ -134,6 +133,12 @@ final class RestorePass implements LoadListener {
         isClusterEmpty ? write.ifRestoring() : write.ifRestoringChanges(),
         fields.length,
         record.getMasterSite());
+  }
+
+  /** Returns the fields of a present record, as {@link Write#replace(byte[])} takes them. */
+  static byte[] copyFields(VersionedRecord record) {
+    byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
+    return Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
   }
 
   private void updateRecord(Key key, FieldChanges changes) throws IOException {

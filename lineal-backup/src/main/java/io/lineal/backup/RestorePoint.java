@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -260,13 +261,28 @@ public final class RestorePoint {
   }
 
   void readRecords(Path temporaryDirectory, long bucketBytes, Visitor visitor) throws IOException {
-    readEvents(temporaryDirectory, getPartitions(0, 1), bucketBytes, visitor, (_, _) -> {});
+    readEvents(
+        temporaryDirectory, getPartitions(0, 1), _ -> true, bucketBytes, visitor, (_, _) -> {});
   }
 
   /** Like {@link #readRecords}, for a share of the partitions. Every call has the same order. */
   void readPart(Path temporaryDirectory, LoadPart part, Visitor visitor) throws IOException {
     List<Integer> partitions = getPartitions(part.index(), part.count());
-    readEvents(temporaryDirectory, partitions, BUCKET_BYTES, visitor, (_, _) -> {});
+    readEvents(temporaryDirectory, partitions, _ -> true, BUCKET_BYTES, visitor, (_, _) -> {});
+  }
+
+  /** Like {@link #readRecords}, for some keys. It first verifies the files that it reads. */
+  void readSelection(Path temporaryDirectory, KeySelection selection, Visitor visitor)
+      throws IOException {
+    List<Integer> partitions = selection.listPartitions(getManifest().partitionCount());
+    verifyPartitions(partitions);
+    readEvents(
+        temporaryDirectory,
+        partitions,
+        selection::containsKey,
+        BUCKET_BYTES,
+        visitor,
+        (_, _) -> {});
   }
 
   private List<Integer> getPartitions(int partIndex, int partCount) {
@@ -276,12 +292,14 @@ public final class RestorePoint {
   /** Like {@link #readRecords}, for a point that may be from {@link #skipIncrements}. */
   void readChanges(Path temporaryDirectory, Visitor visitor, ChangeVisitor changeVisitor)
       throws IOException {
-    readEvents(temporaryDirectory, getPartitions(0, 1), BUCKET_BYTES, visitor, changeVisitor);
+    readEvents(
+        temporaryDirectory, getPartitions(0, 1), _ -> true, BUCKET_BYTES, visitor, changeVisitor);
   }
 
   private void readEvents(
       Path temporaryDirectory,
       List<Integer> partitions,
+      Predicate<Key> keyFilter,
       long bucketBytes,
       Visitor visitor,
       ChangeVisitor changeVisitor)
@@ -289,7 +307,7 @@ public final class RestorePoint {
     for (int first = 0; first < partitions.size(); first += GROUP_PARTITION_COUNT) {
       List<Integer> group =
           partitions.subList(first, Math.min(first + GROUP_PARTITION_COUNT, partitions.size()));
-      try (Buckets buckets = new Buckets(temporaryDirectory)) {
+      try (Buckets buckets = new Buckets(temporaryDirectory, keyFilter)) {
         for (Path bucket : buckets.splitFiles(listGroupFiles(group), bucketBytes)) {
           RecordTable table =
               new RecordTable(

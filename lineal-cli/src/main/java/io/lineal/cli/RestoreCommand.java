@@ -1,8 +1,11 @@
 package io.lineal.cli;
 
+import io.lineal.backup.KeyRestore;
+import io.lineal.backup.KeySelection;
 import io.lineal.backup.Restore;
 import io.lineal.backup.RestorePoint;
 import io.lineal.client.LinealClient;
+import io.lineal.protocol.Key;
 import io.lineal.server.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description =
-        "Restore a backup into an empty cluster that was created with a higher restore.generation.")
+        "Restore a backup into an empty cluster that was created with a higher restore.generation, or some keys into a running one.")
 final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
   private Path backupDirectory;
@@ -59,6 +62,18 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   private @Nullable String part;
 
   @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Restore only this record, into a running cluster, as a new version.")
+  private @Nullable String key;
+
+  @Option(
+      names = "--prefix",
+      paramLabel = "PREFIX",
+      description = "Like --key, for every record whose key starts with this text.")
+  private @Nullable String prefix;
+
+  @Option(
       names = "--temp-directory",
       paramLabel = "D",
       defaultValue = "${sys:java.io.tmpdir}",
@@ -73,7 +88,60 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
     PartNumber number = PartNumber.parse(part);
+    KeySelection selection = parseSelection();
     RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber, run);
+    int exitCode =
+        selection == null
+            ? restoreCluster(client, point, number)
+            : restoreKeys(client, point, selection);
+    if (!point.getMissingSites().isEmpty()) {
+      printMessage(
+          "lineal: the backup lacks the last writes of "
+              + String.join(", ", point.getMissingSites())
+              + ", which it could not reach in time");
+    }
+    return exitCode;
+  }
+
+  private @Nullable KeySelection parseSelection() {
+    String text = key != null ? key : prefix;
+    if (text == null) {
+      return null;
+    }
+    if ((key != null && prefix != null) || resume || keepClosed || part != null) {
+      throw new IllegalArgumentException(
+          "--key and --prefix exclude each other, --resume, --keep-closed and --part");
+    }
+    return new KeySelection(Key.of(text), prefix != null);
+  }
+
+  private int restoreKeys(LinealClient client, RestorePoint point, KeySelection selection)
+      throws IOException {
+    KeyRestore.Result result =
+        new KeyRestore(
+                client,
+                conflict ->
+                    printMessage(
+                        "lineal: a client has just written "
+                            + escapeText(conflict.toString())
+                            + "; repeat the command to replace that write too"))
+            .restoreKeys(point, selection, temporaryDirectory);
+    printResult(
+        result,
+        List.of(
+            String.format(
+                Locale.ROOT,
+                "%,d records restored to %s; %,d were unchanged, %,d have expired, and %,d were written meanwhile",
+                result.restoredCount(),
+                result.point(),
+                result.unchangedCount(),
+                result.expiredCount(),
+                result.conflictCount())));
+    return result.conflictCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private int restoreCluster(LinealClient client, RestorePoint point, PartNumber number)
+      throws IOException, InterruptedException {
     Restore restore =
         new Restore(
             client,
@@ -96,12 +164,6 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
                 result.generation())));
     if (keepClosed) {
       printMessage("Run restore --resume without --keep-closed to open the cluster");
-    }
-    if (!point.getMissingSites().isEmpty()) {
-      printMessage(
-          "lineal: the backup lacks the last writes of "
-              + String.join(", ", point.getMissingSites())
-              + ", which it could not reach in time");
     }
     return ExitCode.OK;
   }

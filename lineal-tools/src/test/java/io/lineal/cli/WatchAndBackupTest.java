@@ -270,6 +270,48 @@ final class WatchAndBackupTest {
     }
   }
 
+  @Test
+  void keyAndPrefixAreRestoredAsNewVersionsWithoutChangingOtherKeys() throws IOException {
+    Path backup = directory.resolve("backup");
+    for (String key : List.of("team:1", "team:10", "team:2", "team:3", "tea")) {
+      runWhenReachable(cluster, "set", key, "a=old");
+    }
+    runWhenReachable(cluster, "set", "team:4", "a=old", "--ttl", "1h");
+    runWhenReachable(cluster, "set", "team:5", "a=old");
+    runWhenReachable(cluster, "delete", "team:5");
+    runWhenReachable(cluster, "backup", backup);
+    JsonNode expiring = readLatest("team:4");
+    for (String key : List.of("team:1", "team:10", "team:5", "team:6", "tea")) {
+      runWhenReachable(cluster, "set", key, "b=new");
+    }
+    runWhenReachable(cluster, "delete", "team:2");
+    runWhenReachable(cluster, "delete", "team:4");
+
+    runAt(cluster, "restore", backup, "--key", "team:5").assertFailure(1, "has no record");
+    runAt(cluster, "restore", backup, "--key", "team:1", "--resume").assertFailure(2, "exclude");
+    runAt(cluster, "restore", backup, "--prefix", "").assertFailure(2, "key");
+    runWhenReachable(cluster, "restore", backup, "--key", "team:1", "--site", "us-east");
+    assertThat(readLatest("team:10").path("fields").has("b")).isTrue();
+    JsonNode result = runWhenReachable(cluster, "restore", backup, "--prefix", "team:").parseJson();
+
+    assertThat(result.path("restored_count").asInt()).isEqualTo(3);
+    assertThat(result.path("unchanged_count").asInt()).isEqualTo(2);
+    for (String key : List.of("team:1", "team:10", "team:2", "team:4")) {
+      JsonNode record = readLatest(key);
+      assertThat(record.path("fields")).hasToString("{\"a\":\"old\"}");
+      assertThat(record.path("version").asInt()).isEqualTo(3);
+    }
+    assertThat(readLatest("team:4").required("lineal_expires_at"))
+        .isEqualTo(expiring.path("lineal_expires_at"));
+    for (String key : List.of("team:5", "team:6", "tea")) {
+      assertThat(readLatest(key).path("fields").has("b")).isTrue();
+    }
+  }
+
+  private JsonNode readLatest(String key) throws IOException {
+    return runWhenReachable(cluster, "get", key, "--consistency", "latest").parseJson();
+  }
+
   private static CommandResult backUpPart(
       LocalCluster source, Path backup, String part, String run) {
     return runAt(source, "backup", backup, "--part", part, "--run", run);
