@@ -100,6 +100,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [The change feed, and backups as stored feeds](change-feed.md)
 - [Where a backup ends, and what it checks](backup-completeness.md)
+- [What a backup costs: checks, compression and parts](backup-cost.md)
 - [Exports that lose nothing and run nothing](export-completeness.md)
 - [Ambiguous import files](import-ambiguity.md)
 - [Import speed](import-speed.md)

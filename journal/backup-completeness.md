@@ -44,7 +44,7 @@ Still held up, by design: with two sites, the log is not trimmed while the other
 ## The chain
 
 Comparing file sizes would miss a flipped bit, so each run hashes all increments since the last full one. That is the
-price of the promise: an incremental backup reads the whole chain locally. On damage, failing would leave the cluster with no
+price of the promise: an incremental backup reads the whole chain locally. (Since 0.3.0, [only `--verify` does](backup-cost.md#the-check).) On damage, failing would leave the cluster with no
 usable backup until someone looked, so the run takes a full increment and names the file. `restore` now walks back from
 the increment that it needs, and ignores damage before a full one.
 
