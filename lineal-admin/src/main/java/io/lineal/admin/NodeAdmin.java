@@ -92,6 +92,15 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
 
   /** Drains {@code nodes}. If they include all of one of several queue groups, it drains that. */
   public void drainNodes(List<? extends NodeConfig> nodes) throws IOException {
+    if (nodes.stream().anyMatch(QueueNodeConfig.class::isInstance)) {
+      drainWholeGroups(nodes);
+    }
+    for (NodeConfig node : nodes) {
+      var _ = drainNode(node);
+    }
+  }
+
+  private void drainWholeGroups(List<? extends NodeConfig> nodes) throws IOException {
     List<String> names = nodes.stream().map(NodeAdmin::getMemberName).toList();
     Map<Integer, List<QueueMember>> membersByGroup =
         listNodes().queueNodes().stream().collect(Collectors.groupingBy(QueueMember::group));
@@ -101,9 +110,6 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
               .allMatch(node -> node.draining() || names.contains(node.address()))) {
         var _ = runCommand(new DrainQueueGroup(group.getKey()));
       }
-    }
-    for (NodeConfig node : nodes) {
-      var _ = drainNode(node);
     }
   }
 
