@@ -64,6 +64,8 @@ A loader has at most 60 MiB in flight, which allows 250,000 rows/s at a latency 
 
 - A replica that had stopped before the end entry kept that state after `site rebuild` had made it skip the log, so it never led, and the rebuild never ended.
 - A new leader counts every site as reachable before it knows their leaders, and relayed to node -1.
+- Outside the load: a leader divided by zero when it measured the lag of a standby that was ahead of it (2 of 1,000 seeds).
 - A rebuilding site told a late loader that its finished load was aborted.
 
-`BulkLoadScenarioTest` runs 20 seeds with all faults but drains. 600 passed once, and 150 with a feed beside the load; `-Dsimulator.loadSeedCount` sets the number.
+`BulkLoadScenarioTest` runs 20 seeds with all faults but drains. 1,000 have run with a feed beside the load; `-Dsimulator.loadSeedCount` sets the number.
+Each of these removals fails it: L5 (only its two scripted cases), the wait for all sites in L4, the order of duplicates, and the checkpoint of L3.

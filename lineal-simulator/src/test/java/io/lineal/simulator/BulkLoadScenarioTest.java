@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L1 to L6. Every record that a replica stores or returns is checked against its timeline. */
 class BulkLoadScenarioTest {
@@ -43,6 +44,7 @@ class BulkLoadScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(longs = {1389, 1515}) // A standby is ahead of its leader.
   void loadsDuplicateKeysFromThreeLoadersUnderRandomFaults(long seed) {
     Load load = new Load(new Environment(seed), /* drawsRates= */ true);
     FaultInjector faults = new FaultInjector(load.cluster, /* drainsSites= */ false);

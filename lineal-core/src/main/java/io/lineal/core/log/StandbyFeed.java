@@ -268,8 +268,9 @@ public final class StandbyFeed {
   private void measureLag(long standbyPosition) {
     long addedEntries = state.getPosition() - leaderPositionAtStatus;
     lagEntries = state.getPosition() - standbyPosition;
+    // The lag is negative if the standby has applied an entry before this leader.
     lagNanos =
-        lagEntries < addedEntries
+        addedEntries > 0 && lagEntries < addedEntries
             ? (runtime.getNanos() - statusNanos) / addedEntries * lagEntries
             : Long.MAX_VALUE;
     leaderPositionAtStatus = state.getPosition();
