@@ -55,3 +55,35 @@ Only `ANY` reads can be hedged, since only the leader answers the other levels. 
 
 A budget of 5% cannot cover a node that pauses a third of the time. So the first late read also marks its connection, and new reads go to the standby alone until that connection has input. Only the reads of a pause's first 10 ms are sent twice.
 A hedge's refusal is ignored, or a loaded standby would fail reads that the leader would have answered.
+
+## Measurements
+
+Single runs of one site, unpinned, on 32 cores that other work kept at a load average of 75 to 195. **The controls vary more than some of the effects**, and were often slower than the judged period, so the counts say more than the latencies.
+The load was `peak.toml` with one site weight and 50,000 records. Each cell is the local read p99 in ms: the control, then the second half of a fault of 30 to 44 s. No request failed.
+
+| `--fault`; nodes, partitions, rate | Before | After | Leaders that left; later changes; back after |
+| --- | --- | --- | --- |
+| `pause-storage`; 2, 4, 20,000/s | 9.7, 102 | 21, 14 | 2 of 2; 0; 16 s |
+| `slow-storage`; 2, 4, 20,000/s | 8.3, 20 | 23, 11 | 2 of 2; 0; 17 s |
+| `pause-storage`; 6, 64, 10,000/s | | 39, 25 | 11 of 11; 0; 15 s |
+| `slow-storage`; 6, 256, 10,000/s | | 24, 11 | 43 of 43; 0; 17 s |
+
+The first two rows preceded the margin of 0.75 ms and the three rounds. 36 nodes ran only in the model of `SlowNodesTest`.
+
+| Change by itself | Before | After |
+| --- | --- | --- |
+| Hedges: only `ANY` reads, and 6 s of `pause-storage`, in which no leader moves. p99 of the control and the fault, ms | 6.5, 99 | 20, 23 |
+| Two of three queue nodes stop for 900 ms in every second, for 15 s, at an idle site. Failed readiness probes | 126 of 296 | 0 of 328 |
+| Both nodes run for 5 to 30 ms between stops of 20 to 100 ms; 32 partitions, a 96 MiB cache, 200,000 records at 40,000/s, of which 80% fail. Impairments, and nodes that became slow | 0 | 0 |
+
+**The last row did not reproduce the 165**, so the change to the disk's rule is shown only by `MonitoredStoreTest`. It does show that a shared stall of about three quarters of the time moves no leader.
+
+The changed timing made simulator seed 381 fail: its checker cut a site off 140 ms after the faults had ended, while that site was still unconfirmed (F11), and expected `LATEST` reads. The checker now requires the confirmation first.
+
+## Limits
+
+- The cost of the hedge times and of the timer to the main job is not measured.
+- The stall includes neither the disk nor the network. A slow disk is still judged by absolute floors, and its leader leaves for a standby whose disk is untested, once in 10 minutes.
+- If a kernel counts stolen time as the thread's CPU time, only the stalls of a sleeping thread show.
+- A node stays a leader if the partition's other replicas are slow too, and a slow queue node is not avoided.
+- If a shared disk delays one append by over 2 s, the leader still fails over, although no other would do better.

@@ -175,6 +175,13 @@ final class LivenessChecker {
     for (PrefixStatus status : cluster.prefixOperator.listExpectedPrefixes()) {
       int site = status.homeSite();
       List<Key> keys = List.of(Key.of(status.prefix() + " inserted while cut off"));
+      // F11: a site that has just restarted serves alone only once another one has confirmed it.
+      waitUntil(
+          "site stays unconfirmed",
+          RECOVERY_TIMEOUT,
+          () ->
+              cluster.selectLeader(site).getStatus().siteCondition().state()
+                  != SiteCondition.State.UNCONFIRMED);
       Runnable heal = cluster.network.isolateSite(site);
       checkKeysServed(
           "prefix not readable alone",
