@@ -22,6 +22,8 @@ so only bytes and CPU time mean much. Bytes are the command's `rchar` and `wchar
 | `restore --key` | 11 | 5.2 | 174 | 1 | 354 |
 | `restore --prefix`, 65,536 unchanged records | 22 | 10.7 | 2,050 | 150 | 433 |
 
+Afterwards, `restore --prefix` found all 1,000,002 records of the divided backup unchanged, both in the source cluster and in the one restored from it. A restore was not measured before these changes.
+
 ## The check
 
 No check finds a flipped bit without reading it. So the choice is which damage is found at once, and which later. Only the last option was built.
