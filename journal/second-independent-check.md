@@ -1,6 +1,6 @@
 # A second independent check of 0.3.0
 
-A model tester who wrote none of the code read each change after [the first check](independent-check.md), and tried to make it lose a write, answer wrongly or hang.
+A model tester who wrote none of the code read the changes from [the first check](independent-check.md) to 15650adb, and tried to make it lose a write, answer wrongly or hang.
 The machine had a load average of 60 to 150 on 32 cores, so no run judges a latency. The scripts are not in the repository.
 
 ## Found
@@ -13,6 +13,7 @@ No run lost an acknowledged write or gave a wrong answer.
 | Forwarded `SITES 3` writes kept their window while they awaited a slow third site. With 1,000 of them a second, 1,532 of 1,600 plain writes of another client were refused, and none before 172cad23 | Fixed in 041deb98. None was refused in the same run, or with 3,000 a second |
 | With two waiters for an unreadable record, the first one's delta can remove the placeholder, so the second finds the key not cached, against the contract of `load`. From reading, a repair then ends early, and starts again at the next access | Open, as in 0.2.1. `PowerLossTest` loads again |
 | Simulator seed 5001102 at 6d720355, with expiry in every seed: one of a site's two clocks steps back three days within its first second. The replica confirms that time while the other is suspended, and a time to live starts in the past | Open. It resembles [bug 422](bugs/422-last-voter-confirms-clock-step.md), whose fix slews only a forward step |
+| After a restore in three parts to increment 2 had ended, `restore --part 2/3 --increment 1` exited with 0 and reported 0 records restored to increment 1, which the cluster does not hold. It changed no data | Open at 8d6bfaaa |
 
 ## Tests that were added
 
@@ -50,9 +51,10 @@ In the third run one node got a stop signal while it was frozen. The script send
 | 1b5e0f50 | A bulk load in three parts with duplicates, 32 kills of loaders, two power losses and a kill of a site's storage nodes | Both sites' exports equalled the files. A feed position and a backup from before the load got every row |
 | bca1b614 | The loader and all storage nodes are killed as the end of a load is logged, and one node of each site returns on a disk from its middle | The same. Alone, those nodes refused reads |
 | 15650adb | Redis pipelines and commands of several steps beyond an identity's rate limits, with TLS and two queue groups | 4,574 commands were refused by the limit. Of 8,300 audited keys, none was wrong. A partial `DEL` said `UNKNOWN` |
+| 8d6bfaaa | A restore in three parts into two sites, with 27 kills of loaders and one of a storage node | Both sites' exports equalled the source's |
 | 1b5e0f50 | `site-takeover` with 8 partitions on one shard per node | Passed |
 | 976d1e2b | `interrupted-upgrade` from 0.2.1, with the same partitions | Passed, with 34 faults and 1,579,650 operations |
-| Several | Simulator: 1,500 seeds with expiry at 6d720355; 2,000 at 0bd54e11, and 2,000 with steady replicas at 235ed526 and 1b5e0f50, in part with takeovers, lost sites, purges and site changes in every seed; 1,200 at 15650adb | Only the seed above failed |
+| Several | Simulator: 1,500 seeds with expiry at 6d720355; 2,000 at 0bd54e11, and 2,000 with steady replicas at 235ed526 and 1b5e0f50, in part with takeovers, lost sites, purges and site changes in every seed; 1,200 at 15650adb; 400 at 96d7a5ba | Only the seed above failed |
 
 With the guard `OutboundStream.mayReplay` removed, 500 seeds with takeovers and lost sites still passed. So nothing tests it.
 
@@ -68,7 +70,9 @@ With the guard `OutboundStream.mayReplay` removed, 500 seeds with takeovers and 
 | `ForwardLimiterTest`, `LoadLimiterTest`, one case of `PendingRequestsTest` | Deleted with their classes or limits. The link's stall of bug 95 and the limit on waiting writes then had no test, and got new ones in 041deb98 |
 | The expected failures of bugs 93 and 95 | They pass with their assertions unchanged |
 | `ConnectionLimitsTest.leavesTheBudgetToOthersWhileALongPipelineWaits` | Its assertions are unchanged, but its connection is now a bulk one, whose commands have no common deadline. So it no longer covers an ordinary connection |
+| `LivenessChecker.checkPrefixesServeAlone` | It now waits until a restarted site is confirmed before it isolates that site, as F11 allows. The wait has its own timeout |
 
 ## Not run
 
 Queue groups with full disks. The fix of bug 470 under a closed loop on processes. A bulk load with three sites, or whose site is lost. The digests on damaged files. Hedged reads of the queue, and the benchmark's audit by digests, were only read.
+The product changes after 15650adb were not read and got no history run: deltas in runs, leaders on slow machines, hedged `ANY` reads, compressed backups and the restore of one key. Only the runs above at 8d6bfaaa and 96d7a5ba include some of them.
