@@ -70,6 +70,16 @@ The load was `peak.toml` with one site weight and 50,000 records. Each cell is t
 
 The first two rows preceded the margin of 0.75 ms and the three rounds. 36 nodes ran only in the model of `SlowNodesTest`.
 
+At a load average of 5 to 42, the final code ran on 2 nodes and 4 partitions at 50,000/s. Both leaders left, stayed away and returned. The p99s are those of the control, and from 18 s of the fault:
+
+| `--fault` | Local read, ms | Multi-read, ms | At the master, ms |
+| --- | --- | --- | --- |
+| `pause-storage` | 7.1, 6.0 | 9.3, 7.0 | 17.7, 21.5 |
+| `slow-storage` | 6.7, 5.8 | 8.3, 6.8 | 16.8, 21.1 |
+
+The cost, in three alternating runs of 10 s at 150,000/s without a fault: the storage nodes took 1.40, 1.10 and 1.28 cores before, and 1.12, 1.06 and 1.21 after. The generator took 0.48, 0.49 and 0.51, and then 0.44, 0.46 and 0.55.
+No cost shows, but that noise would hide 10%.
+
 | Change by itself | Before | After |
 | --- | --- | --- |
 | Hedges: only `ANY` reads, and 6 s of `pause-storage`, in which no leader moves. p99 of the control and the fault, ms | 6.5, 99 | 20, 23 |
@@ -82,7 +92,6 @@ The changed timing made simulator seed 381 fail: its checker cut a site off 140 
 
 ## Limits
 
-- The cost of the hedge times and of the timer to the main job is not measured.
 - The stall includes neither the disk nor the network. A slow disk is still judged by absolute floors, and its leader leaves for a standby whose disk is untested, once in 10 minutes.
 - If a kernel counts stolen time as the thread's CPU time, only the stalls of a sleeping thread show.
 - A node stays a leader if the partition's other replicas are slow too, and a slow queue node is not avoided.
