@@ -93,6 +93,28 @@ class DigestAuditTest {
   }
 
   @Test
+  void scansTheSlotsForWhichOneReplicaHasNoDigest() throws Exception {
+    FakeStore store = new FakeStore(Bug.NONE);
+    FakeDriver driver = new FakeDriver(store);
+    Key alteredKey = new KeySpace(WRITES.record()).createKey(ALTERED_USER);
+    TrafficListener listener =
+        new TrafficListener() {
+          @Override
+          public void onEnd() {
+            driver.omitDigests();
+            store.alterRecords(
+                /* atAllReplicas= */ false,
+                (key, record) ->
+                    key.equals(alteredKey) ? alterRecord(record, Alteration.FLIPPED_BIT) : record);
+          }
+        };
+
+    Report report = createBenchmark(driver, WRITES).run(BenchmarkTest.RATE, listener);
+
+    assertThat(report.violations()).extracting(Violation::kind).contains(Kind.CORRUPT_FIELD);
+  }
+
+  @Test
   void auditThatCannotReadAReplicaFailsTheRunAndKeepsItsMeasurements() throws Exception {
     FakeStore store = new FakeStore(Bug.NONE);
     TrafficListener listener =

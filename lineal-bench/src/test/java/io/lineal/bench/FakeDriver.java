@@ -42,6 +42,7 @@ public final class FakeDriver implements Driver {
   private final AtomicBoolean scanFailure = new AtomicBoolean();
   private final AtomicInteger scannedRecordCount = new AtomicInteger();
   private volatile boolean supportsDigests = true;
+  private volatile boolean omitsDigests;
   private volatile Duration nextStall = Duration.ZERO;
 
   FakeDriver(FakeStore store) {
@@ -73,6 +74,11 @@ public final class FakeDriver implements Driver {
 
   void setSupportsDigests(boolean value) {
     supportsDigests = value;
+  }
+
+  /** From now on, replica 1 of each partition reports the digests of no slot. */
+  void omitDigests() {
+    omitsDigests = true;
   }
 
   int getScannedRecordCount() {
@@ -186,6 +192,9 @@ public final class FakeDriver implements Driver {
         return Optional.empty();
       }
       int firstSlot = Slots.getFirstSlot(partition, PARTITION_COUNT);
+      if (driver.omitsDigests && index == 1) {
+        return Optional.of(SlotDigests.createEmpty(firstSlot, /* slotCount= */ 0));
+      }
       SlotDigests digests =
           SlotDigests.createEmpty(
               firstSlot, Slots.getFirstSlot(partition + 1, PARTITION_COUNT) - firstSlot);

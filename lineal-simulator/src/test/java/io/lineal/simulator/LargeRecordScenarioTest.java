@@ -80,9 +80,13 @@ class LargeRecordScenarioTest extends ScriptedScenario {
     waitUntil(() -> replies.size() == 40 && readStatuses.size() == 1);
 
     assertThat(Collections.frequency(replies, Status.OK))
-        .isBetween(1, MEMORY_BYTES / 4 / RECORD_BYTES + 1);
+        .isEqualTo(MEMORY_BYTES / 4 / RECORD_BYTES);
     assertThat(replies).containsOnly(Status.OK, Status.OVERLOADED);
     assertThat(readStatuses).containsOnly(Status.OK);
+
+    submitUpdate(0, KEY, encodeLargeField(RECORD_BYTES), reply -> replies.add(reply.status()));
+    waitUntil(() -> replies.size() == 41);
+    assertThat(replies).endsWith(Status.OK);
   }
 
   @Test

@@ -49,6 +49,21 @@ class WriteBurstScenarioTest extends ScriptedScenario {
     assertThat(countsByStatus).doesNotContainKey(Status.UNKNOWN);
   }
 
+  @Test
+  void writesBeyondTheCapacityAreRefusedAfterAStallOfTheLink() {
+    Runnable heal =
+        cluster.network.cutLinks(
+            (from, to) -> from.site + to.site == 1, /* buffersMessages= */ true);
+    for (int index = 0; index < 10; index++) {
+      submitUpdate(1, Key.of("stalled" + index), _ -> {});
+    }
+    environment.loop.runFor(SECOND);
+    heal.run();
+    environment.loop.runFor(SECOND / 2);
+
+    assertThat(submitBurstWithDefaultTimeout()).containsOnlyKeys(Status.OK, Status.OVERLOADED);
+  }
+
   private Map<Status, Integer> submitBurstWithDefaultTimeout() {
     Map<Status, Integer> countsByStatus = new EnumMap<>(Status.class);
     for (int index = 0; index < WRITE_COUNT; index++) {

@@ -136,19 +136,28 @@ public final class Audit {
         .streamSlots()
         .parallel()
         .forEach(slot -> expectedHashes[slot] = finalState.computeHash(slot));
-    BitSet coveredSlots = new BitSet();
+    int[] digestCounts = new int[Slots.COUNT];
     for (SlotDigests stored : replicaDigests) {
       for (int index = 0; index < stored.contentHashes().length; index++) {
         int slot = stored.firstSlot() + index;
-        coveredSlots.set(slot);
+        digestCounts[slot]++;
         storedCopyCount.add(stored.presentCounts()[index]);
         if (stored.contentHashes()[index] != expectedHashes[slot]) {
           slots.set(slot);
         }
       }
     }
-    state.getOwnership().streamSlots().filter(slot -> !coveredSlots.get(slot)).forEach(slots::set);
+    state
+        .getOwnership()
+        .streamSlots()
+        .filter(slot -> digestCounts[slot] != countReplicas(slot))
+        .forEach(slots::set);
     return Optional.of(slots);
+  }
+
+  private int countReplicas(int slot) {
+    int partition = Slots.getPartition(slot, driver.getPartitionCount());
+    return Objects.requireNonNull(replicasByPartition.get(partition)).size();
   }
 
   private void scanSlots(IntStream selection) {

@@ -495,15 +495,15 @@ final class ConnectionLimitsTest {
   }
 
   /** At half of the budget, each of the other connections would run one command at a time. */
-  @Test
-  void leavesTheBudgetToOthersWhileALongPipelineWaits() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesTheBudgetToOthersWhileALongPipelineWaits(boolean isBulk) throws Exception {
     long sharedBytes = 4 << 20;
     int commandCount = 100_000;
     try (TestNode node = startNode(8, sharedBytes, LONG_TIMEOUT, LONG_TIMEOUT);
         ExecutorService executor = Executors.newSingleThreadExecutor();
         TestSocket socket = connectToRedis(node)) {
-      // Otherwise all commands would have 1.8 s together, which a busy machine exceeds.
-      socket.send("CLIENT SETNAME test:bulk\r\n");
+      socket.send("CLIENT SETNAME " + (isBulk ? "test:bulk" : "test") + "\r\n");
       assertThat(socket.readReply()).isEqualTo("+OK");
       CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
       String command = TestSocket.encodeCommand("HGET", "a", "f".repeat(200));
@@ -520,7 +520,9 @@ final class ConnectionLimitsTest {
       gate.complete(true);
 
       assertThat(socket.readReply()).isEqualTo(":1");
-      assertThat(socket.readReplies(commandCount)).containsOnly("$-1");
+      // Unless isBulk, all commands share a timeout of 1.8 s, which a busy machine exceeds.
+      assertThat(socket.readReplies(commandCount))
+          .allMatch(reply -> reply.equals("$-1") || (!isBulk && reply.startsWith("-REFUSED")));
       assertThat(sender).succeedsWithin(LONG_TIMEOUT);
     }
   }

@@ -86,9 +86,13 @@ final class LedgerScenarioTest implements QuorumWriter.Listener {
     }
 
     simulation.nodes.get(1).crash();
-    simulation.runFor(5 * SECOND);
+    simulation.runFor(3 * SECOND);
+    long previousCount = committedCount;
+    simulation.runFor(2 * SECOND);
 
     assertThat(failure).isNull();
+    assertThat(committedCount).isGreaterThan(previousCount);
+    assertThat(longestCommitGap).isLessThan(2 * SECOND);
   }
 
   @Test
