@@ -49,7 +49,7 @@ So the refusals stay, and [an attempt for writes to one key](276-pipeline-to-one
 
 ## Test
 
-`RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `refusesAWriteThatWaitedInTheSocket`, `pipelinedReadsTimeOutTogether`, `readThatWaitedBehindWritesIsServed` and `waitingReadsOfAKeyShareOneReadUpToTheNextWrite`.
+`RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `refusesAWriteThatWaitedInTheSocket`, `pipelinedReadsTimeOutTogether`, `servesLateReadsIfThePipelineHasNoWriteOrIsABulkLoad` (since [bug 391](391-pipeline-outlasts-client-timeout.md)) and `waitingReadsOfAKeyShareOneReadUpToTheNextWrite`.
 On real processes the later write is kept, and the `PING` takes 2.1 s.
 
 Shared reads at first hid a pipelined key from the hot keys, because only replicas counted requests. `DiagnosisTest.hotKeysCoverAllInterfacesAndReachNoLogOrMetric` failed in CI.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-A model tester suspected it from reading the fix of [bug 278](278-retried-read-runs-after-write.md). It was shown in a test with sockets, and not on real processes.
+A model tester suspected it from reading the fix of [bug 278](278-read-retry-follows-later-write.md). It was shown in a test with sockets, and not on real processes.
 
 **How it showed.** In the pipeline `MGET local remote`, `SET local 1`, the master of `remote` was unreachable. The `SET` was refused too, although its own master was at hand. The refusal is definite.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model tester of the clients. It is a remainder of [bug 278](278-retried-read-runs-after-write.md).
+Found by a model tester of the clients. It is a remainder of [bug 278](278-read-retry-follows-later-write.md).
 
 **How it showed.** After `READONLY`, a client pipelined an `HSET` and `RECORD.GET key MONOTONIC` during a cut. The write got `TRYAGAIN`, and the read returned the value from before its retry.
 

@@ -277,7 +277,7 @@ Suspicions from reading, or seen once. None has been shown or refuted, unless it
   A storage node that starts over 3 s after its peer is no witness of a rollback. Queue nodes log ZooKeeper's "Severe unrecoverable error" for a closed socket, and run on (seen often).
 - **Replicas.** A site behind a cut link can copy again and again (`Importer.needsCopy`). Under a flood, imports starve, which can cause copies (seen). A move of a 1 MiB record with 23,000 writes/s comes within 0.5 MB of an entry's size limit.
   When no node could connect to one node, both it and the others reported leaders, and all were ready (seen twice; no write failed).
-- **Clients.** With 20,000 `INCR`s in flight on one connection, 71% were refused as expired; with 12,000 none (seen once). `PendingRetries` may refuse an overtaken command's words for a minute during a backlog.
+- **Clients.** With 20,000 `INCR`s in flight on one connection, 71% were refused as expired; with 12,000 none (seen once).
   A multi-get of 1,000 records of 1 MB gave `overloaded` instead of `response_too_large` (seen once). SIGKILL cut a `watch` line of under 7 KB, and no event was lost (seen once). `delete -h=true` still prints the help and exits with 0 (seen once).
   `LATEST` reads got `unreachable` some seconds after a handover at their master site, on a starved machine (seen once). Spring Session, which the manual does not name, needs `RENAME`.
 - **Clocks.** Log time can stand still while a clock's error alternates around 2 s. A replica that has never read another site's clock may ignore a correction of all clocks until that site returns.
