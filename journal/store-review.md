@@ -73,3 +73,21 @@ One at a time, against the store's 69 tests of faults, contract, engine, model a
 | `ImporterTest` no longer expects a padded header or an array value to be refused | Follows the importer's wider input |
 | `SimulatedStore` allows a put after a peek | Follows the contract of `RecordStore` |
 | The rest | Format versions, signatures, locales and added faults |
+
+## The tests that changed with admission, bulk loads and digests
+
+This reading covers `6d720355` to `b7196acd`.
+
+| Change | Verdict |
+| --- | --- |
+| The benchmark's audit by digests | **Weaker, restored.** A slot passed if any one replica had a digest for it. It now needs one from each, and `scansTheSlotsForWhichOneReplicaHasNoDigest` failed before. The audit still trusts the nodes to compute their digests |
+| `ConnectionLimitsTest` made its long pipeline a `:bulk` one | **Weaker, partly restored.** The bound on the buffers is checked for an ordinary connection again. Its late reads may be refused, as documented |
+| The limit on waiting writes moved from `PendingRequestsTest` to `LargeRecordScenarioTest` | **Weaker, restored.** It accepted 1 to 11 admitted writes, and did not check that their memory is released |
+| `ForwardLimiterTest` deleted | **Weaker, restored.** Its replacement did not check that refusals resume after a stall. `WriteBurstScenarioTest` now does |
+| `LedgerScenarioTest`: the expected failure of bug 93 passes | The writer's timeout changed, and the entry is as slow. The test now also requires commits to continue. No test is expected to fail for that delay any more |
+| `LoadLimiterTest` deleted | Its rules are gone. `CallQueueTest` checks bursts, overload and deadlines of the general queue, but not with disk reads |
+| `LivenessChecker` awaits a site's confirmation before its cut | Justified by F11. Without the wait, seed 381 cuts off a site that is `UNCONFIRMED` |
+| The model of bulk loads | Both exemptions need a load in progress, so no earlier run is affected. A duplicate row that will be replaced is not compared with the row that was sent |
+| `CheckThreadsTest`, `FenceCheckConnectionTest`, `BatchedReadOverloadScenarioTest`, `WriteBurstScenarioTest` | Stricter |
+| `StaggeredHealScenarioTest` cuts for 200 s instead of 60 s | Justified: a relay now replays a cut of 60 s, which a new case checks |
+| The rest | Signatures, file names and additions |
