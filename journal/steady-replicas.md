@@ -46,7 +46,9 @@ After SIGKILL of one of 8 nodes with 1,024 partitions, the slowest write took 1,
 
 With that option, the scripted scenarios pass except for four cases. One fails as often without it, for other seeds. One fails for 2 of 16 seeds in its set-up, because the copy that it expects has ended.
 `firstWriteGetsTheRightTimeIfOneOfThreeSitesStartsAhead` fails for all 16, and for 7 without the option: a restarted node whose clock is a year ahead hides a record from an `ANY` read.
-I suspect that the statuses of the crashed processes, still in flight, otherwise start its pings sooner.
+I suspect that the statuses of the crashed processes, still in flight, otherwise start its pings sooner. It was [bug 660](bugs/660-wrong-clock-before-first-pong.md).
+The other two were run again with seeds 1 to 16. `loadsStayParallelIfTheBacklogExceedsTheCache` misses its catch-up time for 5 seeds without the option, and 4 with it.
+`standbyThatMissedTheFirstRoundReadsItsMarkerAsAnAbsentKey` fails for none without it, and for 2 with it, at a precondition before its read.
 
 ## Limits
 

@@ -41,7 +41,7 @@ The unit also has `After=time-sync.target`, which delays the node only where the
 My first version left the slewed time at the wrong start value, from which it falls back by only a tenth of the uptime, so a time to live was still a year too long. An unconfirmed clock now drops that value.
 
 **Cost.** If all hosts reboot while no time server answers, requests that need the delete of an expired record wait until one does, or until the uptime covers the outage. That includes records written since.
-Until its first pong, a process still hides records from `ANY` reads by its own clock.
+Until its first pong, a process still hid records from `ANY` reads by its own clock; see [bug 660](660-wrong-clock-before-first-pong.md).
 
 **Tests.** `updateDeletesNothingWhileMostClocksAreAheadAndAwaitSync`, `timeToLiveEndsOnTimeIfOneOfTwoSitesIsAheadAndAwaitsSync` and `clocksThatAllAwaitSyncKeepTheTimeThatTheyAdopted` failed before. `ClockSynchronizationTest` covers the marker with a simulated kernel.
 The real call was run only on a host without a daemon.
@@ -65,3 +65,4 @@ A write that times out between an unconfirmed node's delete and its own turn als
 ## A lead that did not show
 
 One of three sites that start together, with clocks ahead, did not lengthen the first time to live: `firstWriteGetsTheRightTimeIfOneOfThreeSitesStartsAhead` passed before these changes.
+That was an effect of its seed: [bug 660](660-wrong-clock-before-first-pong.md) has the case.

@@ -106,7 +106,7 @@ public final class PartitionReplica implements Replica {
     this.rowInstaller = new RowInstaller(partition, partition.rawStore(), copyReceiver::isActive);
     this.copyAuditor = new CopyAuditor(partition, partition.repairer());
     this.standbyReader = new StandbyReader(partition);
-    this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
+    this.scans = new ScanQueue(partition.store(), runtime.expiryClock(), scheduler);
     this.tombstoneRemover = new TombstoneRemover(partition);
     this.steadyPolicy = new SteadyPolicy(runtime, partition.state());
     this.context =
@@ -526,6 +526,9 @@ public final class PartitionReplica implements Replica {
 
   private void runTick() {
     runtime.expiryClock().tick();
+    if (!eligibility.isReadable()) {
+      runtime.expiryClock().extendPeerWait();
+    }
     health.getSiteContacts().forgetSites(partition.state().getMembership().getInactiveSites());
     health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();

@@ -30,6 +30,9 @@ public final class ExpiryClock {
   /** How long a majority of wall clocks waits for a peer that may have a confirmed clock. */
   private static final long PEER_WAIT_MILLIS = Duration.ofSeconds(5).toMillis();
 
+  /** The time for another site's status (1 s if it is steady), the next ping, and its pong. */
+  private static final long FIRST_READING_MILLIS = Duration.ofSeconds(3).toMillis();
+
   /** A clock this far behind the deletion limit is wrong, even after days of drift in the limit. */
   private static final long MAX_BEHIND_LIMIT_MILLIS = Duration.ofMinutes(1).toMillis();
 
@@ -46,6 +49,7 @@ public final class ExpiryClock {
   private long slewedMillis;
 
   private long tickUptimeMillis;
+  private long peerWaitEndMillis = PEER_WAIT_MILLIS;
   private boolean confirmed;
   private boolean reportedDifference;
   private boolean hasOtherSites;
@@ -151,6 +155,16 @@ public final class ExpiryClock {
 
   public boolean isConfirmed() {
     return confirmed;
+  }
+
+  /** E4: returns true while a new clock awaits the peers' readings, which may contradict it. */
+  public boolean isAwaitingPeers() {
+    return !confirmed && getUptimeMillis() < peerWaitEndMillis;
+  }
+
+  /** Runs in each tick until the replica is readable, which can take longer than the peer wait. */
+  public void extendPeerWait() {
+    peerWaitEndMillis = Math.max(peerWaitEndMillis, getUptimeMillis() + FIRST_READING_MILLIS);
   }
 
   public ClockReading createReading() {

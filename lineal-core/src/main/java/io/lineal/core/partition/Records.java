@@ -223,6 +223,11 @@ public final class Records {
     return Bytes.getLong(expiryTime, 0) <= expiryClock.getEarliestMillis();
   }
 
+  /** E4: returns true if the record has an expiry time, and the clock cannot judge that yet. */
+  public boolean isExpiryUndecided(long handle) {
+    return expiryClock.isAwaitingPeers() && RecordFormat.hasExpiry(peekHeader(handle), 0);
+  }
+
   /** E2: like {@link #respond}, but reports an expired record as absent, under its version. */
   public void respondHidingExpired(long handle, long requestId, Responder responder) {
     if (isExpired(handle)) {

@@ -40,7 +40,9 @@ final class CacheReader {
     if (handle == RecordReader.NOT_CACHED) {
       return Outcome.NOT_CACHED;
     }
-    if (!hasMinVersion(read, handle) || needsPacing(read, handle)) {
+    if (!hasMinVersion(read, handle)
+        || needsPacing(read, handle)
+        || records.isExpiryUndecided(handle)) {
       return Outcome.DECLINED;
     }
     if (read.getLevel() != ReadLevel.LATEST) {

@@ -48,6 +48,9 @@ final class ReadRouter {
   }
 
   void routeRead(Call call, ReadRequest read, long handle) {
+    if (records.isExpiryUndecided(handle)) {
+      return; // The next tick routes the call again.
+    }
     boolean hasVersion =
         replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion();
     if (call.getProgress() == Confirmation.BY_REMOTE_MASTER

@@ -1,7 +1,9 @@
 package io.lineal.core.request;
 
+import io.lineal.core.health.RunClock;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.spi.RecordReader;
+import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
@@ -14,10 +16,12 @@ public final class ScanQueue {
 
   private final RecordReader store;
   private final ExpiryClock expiryClock;
+  private final Scheduler scheduler;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private int runningCount;
 
-  public ScanQueue(RecordReader store, ExpiryClock expiryClock) {
+  public ScanQueue(RecordReader store, ExpiryClock expiryClock, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.store = store;
     this.expiryClock = expiryClock;
   }
@@ -28,14 +32,20 @@ public final class ScanQueue {
     waitingScans.add(
         () ->
             store.scan(
-                from,
-                maxBytes,
-                (_, _) -> true,
-                page -> {
-                  onPage.accept(hidesExpired ? hideExpired(page) : page);
-                  runningCount--;
-                  startScans();
-                }));
+                from, maxBytes, (_, _) -> true, page -> finishScan(page, hidesExpired, onPage)));
+    startScans();
+  }
+
+  /** E4: a page that has an expiry time waits until the clock can judge that. */
+  private void finishScan(ScanPage page, boolean hidesExpired, Consumer<ScanPage> onPage) {
+    if (hidesExpired
+        && expiryClock.isAwaitingPeers()
+        && page.entries().stream().anyMatch(entry -> RecordFormat.hasExpiry(entry.record(), 0))) {
+      scheduler.schedule(RunClock.TICK_NANOS, () -> finishScan(page, hidesExpired, onPage));
+      return;
+    }
+    onPage.accept(hidesExpired ? hideExpired(page) : page);
+    runningCount--;
     startScans();
   }
 

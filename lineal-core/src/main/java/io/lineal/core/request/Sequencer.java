@@ -13,6 +13,7 @@ import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -114,6 +115,11 @@ final class Sequencer {
       acknowledger.acknowledgeDuplicate(
           call, write, duplicate, replica.records().peekHeader(handle));
       return;
+    }
+    if (replica.records().isExpiryUndecided(handle)
+        || (write.expiry().kind() == ExpiryChange.Kind.AFTER
+            && runtime.expiryClock().isAwaitingPeers())) {
+      return; // E4: the next tick routes the call again.
     }
     byte[] delta = overlay.findDelta(key);
     if (delta != null && !tryMergeDelta(call, delta, handle)) {
