@@ -62,7 +62,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
     this.listener = listener;
     this.policy = new BatchPolicy(runtime);
-    this.budget = new AppendBudget(runtime);
+    this.budget = new AppendBudget(runtime.settings().memoryLimits().getCopyBytes());
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
     this.confirmer = new EpochConfirmer(runtime, writer, leadership, () -> listener.onApplied(0));
@@ -109,8 +109,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   @Override
-  public boolean hasRecordCopyCapacity() {
-    return budget.hasRecordCopyCapacity();
+  public boolean tryAdmitRecordCopy(int byteCount) {
+    return budget.tryAdmitRecordCopy(byteCount);
   }
 
   AppendBudget getBudget() {

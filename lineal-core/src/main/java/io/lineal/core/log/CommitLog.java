@@ -18,9 +18,10 @@ public interface CommitLog {
 
   /**
    * Returns true if a record that a master has attached to its reply may be added (S6). A request
-   * waits for it, so it may exceed the imports' share of the pipeline.
+   * waits for it, so it may exceed the imports' share of the pipeline and, within a credit that
+   * {@code byteCount} is charged to, a standby's throttle (O3).
    */
-  boolean hasRecordCopyCapacity();
+  boolean tryAdmitRecordCopy(int byteCount);
 
   /** Returns true if everything that was added has been applied. */
   boolean isIdle();

@@ -77,7 +77,7 @@ public final class Standbys {
     for (StandbyFeed feed : feeds.values()) {
       allowedBytes = Math.min(allowedBytes, feed.updateAllowedBytes());
     }
-    appender.getBudget().setAllowance(allowedBytes - appender.getBudget().getAddedBytes());
+    appender.getBudget().setAllowedBytes(allowedBytes);
   }
 
   public void renewContacts() {

@@ -332,9 +332,9 @@ final class Forwarder {
   private void importCopy(Change copy) {
     Membership pending = replication.getMembership().getPending();
     if (leadership.isActive()
-        && commitLog.hasRecordCopyCapacity()
         && !pending.isRetired(copy.getOrigin(), copy.getSequence())
-        && !pending.getMember(copy.getOrigin()).isDeclaredLost()) {
+        && !pending.getMember(copy.getOrigin()).isDeclaredLost()
+        && commitLog.tryAdmitRecordCopy(copy.getLength())) {
       commitLog.addCopy(copy);
     }
   }
