@@ -27,7 +27,7 @@ Two runs after the changes below had three threads per node, 38,000 writes/s and
 | Until current | 18.4 s for 1.66 million messages | A third done after 21 s, when the load ended |
 | Per node, as the leader, with the live writes; 94,000/s are needed | About 63,000/s, or 3.5 times the live rate | About 30,000/s |
 | p99 at the other sites: local read; write | 6.9; 20 ms, within twice their limits | |
-| An arriving user's slowest request; the limit is 220 ms | **1.9 s** | |
+| An arriving user's slowest request; the limit is 220 ms | **1.9 s**; see [below](#an-arriving-users-slow-requests) | |
 
 In the second, completed disk reads had 39% of the receiver's samples, eviction 18%, the prefetcher 14%, and the changes themselves 9%. I infer that the delta table was full, so that each update read its record, and evicted another.
 The next gain is there: a cleaner that frees deltas as fast as a replay adds them. I did not run the earlier build in either case.
@@ -59,6 +59,31 @@ The last row made me raise the reads to 16: with many partitions each is small, 
 
 No message changed. A status already had both the received and the appended sequence, and the window beyond the appended one already was a credit. The importer never dropped a batch for being slow; each new subscription did.
 A new source does not know the size of what the subscriber holds, so it counts that as a full window, and waits one round trip after the subscriber has appended it.
+
+## An arriving user's slow requests
+
+The idle machine's run had a slowest read of 1,536 ms and a slowest write of 1,941 ms. It was not traced or repeated. Smaller runs on the shared machine, at a load average of 25 to 40, had temporary traces of each reply and each slow entry.
+They had one thread per node, four partitions and 190,000 records. With a cache of 64 MiB, 12,000 writes/s and a cut of 25 s, the slowest request took 136 ms. With 32 MiB, 13,000 writes/s and 40 s, the store was often full, and the run missed the limit for two reasons.
+
+1. **The leader dropped the record that the master had attached**, while its standby throttled it ([bug 670](bugs/670-throttled-leader-drops-awaited-record.md)). Each drop costs 100 ms and a round trip, and can recur. This is fixed.
+2. **The record waits for the applier, behind the replay.** `ImportLimit` aims at a wait of 50 to 100 ms, and entries waited up to 227 ms. The limit of 220 ms leaves about 125 after the round trip and the commit. This is open.
+
+| One run each | Before | With the credit for records |
+| --- | --- | --- |
+| Simulator, a standby that applies 1,000 changes/s: forwards for 12 reads; the slowest | 139; 4,100 ms | 12; 80 ms |
+| Real: attached records that were dropped | 22 of 396 | Not traced |
+| Replies to a repeated forward | 22 | 1 |
+| Slowest read; write | 525; 355 ms | **346; 287 ms** |
+| Requests above 220 ms | 50 of 386 | **42 of 398** |
+| Until current, for 480,000 messages | 15.8 s | 15.6 s |
+
+**It is only a guess that the drops explain the 1.9 s.** That would take about ten in sequence, which the simulator shows, but the real run had at most two. A longer stall of the store would look the same from outside; here the longest lasted 73 ms.
+Whether it was a regression is unknown too. The condition is as in 0.2.1, but importing whole batches may exceed the allowance by more.
+
+**My wrong guess** was a queue in the network. Forwards have their own connections, the links had no cap, and all 1,078 traced replies took 86 to 116 ms, at a round trip of 85.
+
+For the second cause, halving the target wait of `ImportLimit.forCatchUp` is the small change, but it shortens the window of the prefetcher, and so may slow the replay. The other is to apply an attached record at its commit, ahead of the waiting entries,
+which needs an argument for the rules on incomplete replicas (B3). Neither was tried.
 
 ## A slow disk
 

@@ -269,6 +269,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [460](460-staggered-heal-starts-copy.md) | A site took a copy after a cut that was within the retention | fixed |
 | [470](470-busy-leader-keeps-its-partitions.md) | A busy leader never gives its partitions back | fixed |
 | [660](660-wrong-clock-before-first-pong.md) | A restarted replica used its wrong clock until the first pong | fixed |
+| [670](670-throttled-leader-drops-awaited-record.md) | A throttled leader dropped the record that a request awaited | fixed |
 
 ## Leads
 
