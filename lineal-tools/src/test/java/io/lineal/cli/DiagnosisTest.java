@@ -122,7 +122,8 @@ final class DiagnosisTest {
                     Write.update(Map.of("password_field", "password_value")).withMasterSite(1));
                 assertThat(secured.runCommand("slow-requests").assertSuccess().output())
                     .containsPattern(
-                        "ms \\(.*forward [\\d.]+.*\\) +update to us-east +ok +" + REMOTE_KEY);
+                        "ms \\(.*forward [\\d.]+.*\\) +update by admin to us-east +ok +"
+                            + REMOTE_KEY);
               });
     }
 
