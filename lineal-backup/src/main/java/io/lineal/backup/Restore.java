@@ -86,6 +86,10 @@ public final class Restore {
       onWait.accept("waiting for part 1 to check and close the cluster");
       Thread.sleep(PART_POLL_INTERVAL);
     }
+    if (admin.fetchPhase() != RestorePhase.LOADING) {
+      throw new IOException(
+          "the cluster's bulk load has ended or was never begun, so this part restored nothing; see the result of part 1");
+    }
     RestorePass pass =
         new RestorePass(
             client,

@@ -256,6 +256,7 @@ final class WatchAndBackupTest {
             OPTIONS.withSiteCount(1).withPartitionCount(2).withSetting(Settings.GENERATION, "1"))) {
       runAt(restored, "restore", backup, "--keep-closed").assertFailure(2, "not divided");
       runAt(restored, "restore", backup).assertSuccess();
+      runAt(restored, "restore", backup, "--part", "2/2").assertFailure(1, "restored nothing");
       Path other = directory.resolve("other");
       backUpPart(restored, other, "1/2", "tuesday").assertSuccess();
       backUpPart(restored, other, "2/2", "tuesday").assertSuccess();
