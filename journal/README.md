@@ -141,7 +141,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The benchmark's method](benchmark-method.md)
 - [The baseline](baseline.md)
 - [Measuring the speed goals](speed-measurements.md)
-- [Where the main job's time goes](where-the-time-goes.md), and [after the fence check](time-after-the-fence-check.md)
+- [Where the main job's time goes](where-the-time-goes.md), [after the fence check](time-after-the-fence-check.md), and [after the write path](time-after-the-write-path.md)
+- [The first run of the multi-host script](first-multihost-run.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
 - [A generator that costs its share](generator-share.md)
 - [Auditing by digests that the nodes compute](slot-digests.md)

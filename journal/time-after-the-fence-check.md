@@ -51,7 +51,8 @@ With 500,000 records, and on different hosts.
 
 All four runs of `b962beec` (`59297168` before its last rebase) met every limit for 30 s. The default cycle stays 800 us, because the read p99 has less margin at higher rates.
 
-[The manual](../docs/performance.md) has the alternating runs against 0.2.1: 0.83 times its rate per core. An earlier series of the same two builds had 11 to 29% stolen in all six runs, and none passed.
+In three alternating runs of 30 s, `96e7f780` served 45,700, 48,000 and 42,900 per core, and 0.2.1 46,400, 55,100 and 56,100: 0.83 times by the medians. Its read p99 was 3.3, 3.0 and 16 ms against 23, 13 and 12, and its first two runs met every limit.
+An earlier series of the same two builds had 11 to 29% stolen in all six runs, and none passed.
 It gave 45,200, 45,000 and 45,000 per core against 41,000, 41,500 and 42,400, or 0.92 times. The one failed run of the later series had nothing stolen, yet the generator's send delay was 5 ms at p99; its cause is unknown.
 
 I expected the read path to pay for the fence check. It saves about 0.7 us of a read, while the check takes 1.2 cores at the queue nodes and, by the profile, about 0.4 more in the shards' sends.
