@@ -7,7 +7,7 @@ A fault in any of them would waste a cluster of the target's shape, so the small
 
 ## The run
 
-`0d40d6af` on 27 virtual machines with 78 cores, for 7 minutes: three sites, each with two storage nodes of 5 cores and two groups of three queue nodes, and three generators. Round trips between the sites were 60 to 85 ms.
+`0d40d6af` on 27 virtual machines with 78 cores, for 6 minutes: three sites, each with two storage nodes of 5 cores and two groups of three queue nodes, and three generators. Round trips between the sites were 60 to 85 ms.
 There were 12 partitions and 3 million records, with a third of them in a node's cache. The network is a tunnel in user space, and hosts stole 13% from the median storage machine and up to 39% from others.
 
 | Phase | Limit, s | Half; 90%; last, s | Storage machines: computing; sending; waiting; stolen |
@@ -28,7 +28,7 @@ The limits use the script's default speeds, which were not measured. Every step 
 ## What it found
 
 - **Refusals without a fault.** In two intervals of 20 s, 2.6% and 1.4% of the requests were refused as overloaded, although no storage machine averaged over 63% CPU. The limit is 0.01%.
-  In both, the bare exchange's p99 was above 70 ms, and one node of the third site had been declared [slow](slow-machines.md), so its peer led everything. Whether the host's pauses, that peer's cache or the [latency windows](admission.md) refused them was not measured.
+  In both, the bare exchange's p99 was above 70 ms. A node of the third site counted as [slow](slow-machines.md) during the first, and had recovered 10 s before the second. Whether the host's pauses, cold caches or the [latency windows](admission.md) refused them was not measured.
 - **The slow-node rule fires on stolen time.** Nodes handed over at least four times in five minutes, for stalls of 2 to 7 ms, and returned after 14 to 97 s. The third site's two nodes were each slow in turn.
 - One record did not follow four consecutive writes from one site. I did not check whether that was during the cut.
 

@@ -2,7 +2,7 @@
 
 All runs are `lineal bench` with five sites and 4 partitions on an otherwise idle virtual machine of 32 vCPUs (AMD EPYC) with one disk, pinned and without TLS. None had a wrong answer.
 Each series ran on another host, and hosts differ by 15%, so only alternating runs compare totals. **None is of the full size, and none met every limit.**
-A host that stole over 6% during a probe of 4 s was not used. Before that probe existed, three runs were lost to hosts that stole about 40%.
+A host that stole over 6% during a probe of 4 s was not used. Before that probe existed, three runs were lost to busy hosts.
 
 ## At 1,000,000 operations/s
 
@@ -45,9 +45,12 @@ with one direct write and `fdatasync` every 4 ms, in an open loop. The figures a
 | MB/s | Windows |
 | --- | --- |
 | 400 | 2.2; 2.5; **202**; 2.2; 2.2; **101**; **62**; 2.6; **36** |
+| 300, on another host, which stole some CPU time | 2.0; 2.2; **170**; **229**; **167**; **101**; 12; **576**; **999** |
+| 150, on that host | 2.3; 7.6; 4.7; 3.9; 7.9; 4.3; 6.6; 7.1; 2.0 |
 
-The period fits the host's flush of its page cache, which I cannot observe. A write has 20 ms in 95% of the windows, so **no store that needs that bandwidth can pass on such a host**.
-Ten minutes at 700,000/s wrote 335 MB/s: reads met their limits, and 27 of 60 windows failed, in the 18 that I read always with the write p99.
+The period fits the host's flush of its page cache, which I cannot observe. A write has 20 ms in 95% of the windows, so **a store that needs 300 MB/s cannot pass on these two hosts**.
+150 MB/s would carry about 310,000 operations/s, which was not tried.
+Ten minutes at 700,000/s wrote 335 MB/s: reads met their limits, and 27 of 60 windows failed. The first 18 of those all had a write p99 of 20 ms or more.
 
 ## What did not help
 
@@ -73,6 +76,7 @@ The trace did show that the tasks at a cycle's start, which send the fence round
 | --- | --- |
 | `full-write-rate.toml` at 250,000/s on 1 million records; `8485320a`, then `e8036adf`; 1.3% and 1.6% stolen | 12.7 and **14.4** cores, where the goal is half. Its reads now need fence checks, and the shards' time is unchanged. Disk per write fell from 7,334 to 4,801 bytes |
 | `peak.toml` at 400,000/s with [256 partitions](many-partitions.md), `e8036adf` | **18.5** cores, and a read p99 of **40** ms |
+| A cold failover on `d98b2e75`, with 42 s of waits for the host in 109 | The `ANY` p99 was 7.4 ms before, **196** from 2 to 12 s after the kill, and **283** during the return. **234,000** requests were refused |
 
 ## What stands in the way
 
