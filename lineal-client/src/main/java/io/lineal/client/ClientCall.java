@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
@@ -100,8 +101,10 @@ abstract class ClientCall<T> extends GuardedFuture<T> {
 
   static RefusedException createRefusal(Frame frame) {
     ReplyFrame reply = (ReplyFrame) frame;
-    if (reply.status() == Status.OVERLOADED && reply.record().length > 0) {
-      return RefusedException.forRateLimit(new String(reply.record(), UTF_8));
+    if (reply.status() == Status.OVERLOADED) {
+      return reply.record().length > 0
+          ? RefusedException.forRateLimit(new String(reply.record(), UTF_8))
+          : RefusedException.forOverload(OverloadCause.decode(reply.affectedCount()));
     }
     boolean hasCause = reply.status() == Status.INVALID || reply.status() == Status.FORBIDDEN;
     return hasCause && reply.record().length > 0

@@ -3,6 +3,7 @@ package io.lineal.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.ChangePageFrame;
@@ -131,11 +132,12 @@ final class Dispatcher {
                   + " bytes; maxInFlightBytes is "
                   + limiter.getMaxBytes()));
     } else if (call.node == ClientCall.ROUTED && selector.refusesCall(call)) {
-      call.completeExceptionally(new RefusedException(Status.OVERLOADED));
+      call.completeExceptionally(RefusedException.forOverload(OverloadCause.CLIENT_THROTTLE));
     } else if (!limiter.tryAcquire(call.byteCount)) {
       call.completeExceptionally(
-          new RefusedException(
-              Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
+          RefusedException.forOverload(
+              OverloadCause.CLIENT_IN_FLIGHT,
+              "the client is at maxInFlightRequests or maxInFlightBytes"));
     } else if (closed) {
       limiter.release(call.byteCount);
       call.completeExceptionally(RefusedException.forClosedClient());

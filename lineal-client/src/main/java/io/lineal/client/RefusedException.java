@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
 import java.util.List;
@@ -16,22 +17,22 @@ public final class RefusedException extends LinealException {
 
   private final Status status;
   private final boolean isTransient;
-  private final boolean isRateLimited;
+  private final OverloadCause overloadCause;
 
   public RefusedException(Status status) {
     this(status, describeStatus(status));
   }
 
   public RefusedException(Status status, String message) {
-    this(status, message, isTransientStatus(status), /* isRateLimited= */ false);
+    this(status, message, isTransientStatus(status), OverloadCause.UNSPECIFIED);
   }
 
   private RefusedException(
-      Status status, String message, boolean isTransient, boolean isRateLimited) {
+      Status status, String message, boolean isTransient, OverloadCause overloadCause) {
     super(message);
     this.status = status;
     this.isTransient = isTransient;
-    this.isRateLimited = isRateLimited;
+    this.overloadCause = overloadCause;
   }
 
   static RefusedException forClosedClient() {
@@ -39,12 +40,19 @@ public final class RefusedException extends LinealException {
         Status.UNREACHABLE,
         "the client is closed",
         /* isTransient= */ false,
-        /* isRateLimited= */ false);
+        OverloadCause.UNSPECIFIED);
   }
 
   public static RefusedException forRateLimit(String message) {
-    return new RefusedException(
-        Status.OVERLOADED, message, /* isTransient= */ true, /* isRateLimited= */ true);
+    return forOverload(OverloadCause.RATE_LIMIT, message);
+  }
+
+  public static RefusedException forOverload(OverloadCause cause) {
+    return forOverload(cause, describeStatus(Status.OVERLOADED));
+  }
+
+  static RefusedException forOverload(OverloadCause cause, String message) {
+    return new RefusedException(Status.OVERLOADED, message, /* isTransient= */ true, cause);
   }
 
   /** {@code siteMask} has a bit for each site ID. */
@@ -73,7 +81,12 @@ public final class RefusedException extends LinealException {
 
   /** Returns true if the status is {@code OVERLOADED} because the identity exceeds its quota. */
   public boolean isRateLimited() {
-    return isRateLimited;
+    return overloadCause == OverloadCause.RATE_LIMIT;
+  }
+
+  /** Returns the limit behind {@code OVERLOADED}, and {@code UNSPECIFIED} for another status. */
+  public OverloadCause getOverloadCause() {
+    return overloadCause;
   }
 
   private static boolean isTransientStatus(Status status) {

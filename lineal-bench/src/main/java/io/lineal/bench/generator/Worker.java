@@ -5,6 +5,7 @@ import io.lineal.bench.generator.MasterTracker.Route;
 import io.lineal.client.ReadCallback;
 import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.OverloadCause;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -133,9 +134,15 @@ final class Worker {
   void recordError(LatencyClass latencyClass, long scheduledNanos, Throwable failure) {
     String cause =
         failure instanceof RefusedException refusal
-            ? refusal.getStatus().name().toLowerCase(Locale.ROOT)
+            ? describeRefusal(refusal)
             : failure.getClass().getSimpleName();
     getTally(scheduledNanos).recordError(latencyClass, cause);
+  }
+
+  private static String describeRefusal(RefusedException refusal) {
+    String status = refusal.getStatus().name().toLowerCase(Locale.ROOT);
+    OverloadCause cause = refusal.getOverloadCause();
+    return cause == OverloadCause.UNSPECIFIED ? status : status + ":" + cause.getLabel();
   }
 
   private void runGuarded(Runnable task) {

@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.spi.WaitCause;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,7 +45,7 @@ final class CallQueue {
     void defer(Runnable task);
 
     /** Ends a suspended call with {@link Status#OVERLOADED}. */
-    void refuseSuspended(Call call);
+    void refuseSuspended(Call call, OverloadCause cause);
   }
 
   private record Waiter(Call call, long startNanos) {}
@@ -60,6 +61,7 @@ final class CallQueue {
 
   private final Calls calls;
   private final WaitCause cause;
+  private final OverloadCause overloadCause;
   private final long maxClientBytes;
   private final BooleanSupplier hasCapacity;
   private final Map<Object, Client> clients = new HashMap<>();
@@ -75,9 +77,15 @@ final class CallQueue {
   private boolean resumeScheduled;
 
   /** A client whose waiting calls hold {@code maxClientBytes} is overloading at once. */
-  CallQueue(Calls calls, WaitCause cause, long maxClientBytes, BooleanSupplier hasCapacity) {
+  CallQueue(
+      Calls calls,
+      WaitCause cause,
+      OverloadCause overloadCause,
+      long maxClientBytes,
+      BooleanSupplier hasCapacity) {
     this.calls = calls;
     this.cause = cause;
+    this.overloadCause = overloadCause;
     this.maxClientBytes = maxClientBytes;
     this.hasCapacity = hasCapacity;
   }
@@ -96,7 +104,7 @@ final class CallQueue {
     refuseLateCalls(client, nowNanos);
     calls.suspend(call, cause);
     if (client.waitingBytes >= maxClientBytes) {
-      calls.refuseSuspended(call);
+      calls.refuseSuspended(call, overloadCause);
       return false;
     }
     hasAdvanced &= waiterCount > 0;
@@ -214,7 +222,7 @@ final class CallQueue {
     boolean overloading = isOverloading(client, nowNanos);
     while (!client.waiters.isEmpty() && isLate(client.waiters.getFirst(), overloading, nowNanos)) {
       client.refusalNanos = nowNanos;
-      calls.refuseSuspended(removeFirstCall(client));
+      calls.refuseSuspended(removeFirstCall(client), overloadCause);
     }
   }
 

@@ -5,6 +5,7 @@ import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.ShardCapacity.Resource;
 import io.lineal.core.spi.WaitCause;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
@@ -52,7 +53,12 @@ final class ForwardWindows {
           new LatencyWindow(
               calls.getCapacity().openShare(resource), SHARD_FLOOR_COUNT, MIN_FLOOR_COUNT);
       this.queue =
-          calls.createQueue(WaitCause.FORWARD, () -> limit.hasRoom() || !site.isReachable());
+          calls.createQueue(
+              WaitCause.FORWARD,
+              resource == Resource.FORWARDED_READ_WINDOW
+                  ? OverloadCause.FORWARDED_READ_QUEUE
+                  : OverloadCause.FORWARDED_WRITE_QUEUE,
+              () -> limit.hasRoom() || !site.isReachable());
     }
 
     void finishCall(Call call, Status status, long nowNanos) {

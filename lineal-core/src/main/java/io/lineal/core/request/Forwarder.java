@@ -16,6 +16,7 @@ import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -173,7 +174,7 @@ final class Forwarder {
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {
-        calls.fail(call, Status.OVERLOADED);
+        calls.failOverloaded(call, OverloadCause.FORWARD_BUFFER);
       }
       return; // Otherwise an earlier attempt may still succeed, and the next tick tries again.
     }

@@ -6,6 +6,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -65,10 +66,10 @@ final class PendingCalls implements CallQueue.Calls {
   }
 
   /** One client's waiting calls leave some of the memory for writes to the other clients. */
-  CallQueue createQueue(WaitCause cause, BooleanSupplier hasCapacity) {
+  CallQueue createQueue(WaitCause cause, OverloadCause overloadCause, BooleanSupplier hasCapacity) {
     long limitBytes =
         replica.runtime().settings().memoryLimits().getLeaderPool().getWriteCallBytes();
-    return new CallQueue(this, cause, limitBytes * 3 / 4, hasCapacity);
+    return new CallQueue(this, cause, overloadCause, limitBytes * 3 / 4, hasCapacity);
   }
 
   @Override
@@ -82,9 +83,9 @@ final class PendingCalls implements CallQueue.Calls {
   }
 
   @Override
-  public void refuseSuspended(Call call) {
+  public void refuseSuspended(Call call, OverloadCause cause) {
     endSuspension(call);
-    fail(call, Status.OVERLOADED);
+    failOverloaded(call, cause);
   }
 
   /** Routes a new call, or refuses it if too many are pending. */
@@ -106,7 +107,7 @@ final class PendingCalls implements CallQueue.Calls {
     schedule.add(call);
     boolean admitted = budget.tryCharge(call);
     if (!admitted) {
-      fail(call, Status.OVERLOADED);
+      failOverloaded(call, OverloadCause.REQUEST_MEMORY);
     }
     return admitted;
   }
@@ -300,6 +301,10 @@ final class PendingCalls implements CallQueue.Calls {
 
   void failUnreachable(Call call, SiteSet sites) {
     reply(call, Status.UNREACHABLE, sites.mask(), Bytes.EMPTY, 0);
+  }
+
+  void failOverloaded(Call call, OverloadCause cause) {
+    reply(call, Status.OVERLOADED, cause.encode(), Bytes.EMPTY, 0);
   }
 
   void fail(Call call, Status status) {

@@ -3,6 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.request.ShardCapacity.Resource;
 import io.lineal.core.spi.WaitCause;
+import io.lineal.protocol.OverloadCause;
 import java.time.Duration;
 
 /**
@@ -29,7 +30,8 @@ final class RecordLoader {
             calls.getCapacity().openShare(Resource.LOAD_WINDOW),
             SHARD_FLOOR_COUNT,
             MIN_FLOOR_COUNT);
-    this.queue = calls.createQueue(WaitCause.DISK_READ, window::hasRoom);
+    this.queue =
+        calls.createQueue(WaitCause.DISK_READ, OverloadCause.DISK_READ_QUEUE, window::hasRoom);
   }
 
   /** Routes {@code call} again once its record is cached, or refuses it. */

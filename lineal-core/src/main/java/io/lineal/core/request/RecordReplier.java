@@ -3,6 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.log.SendPacer;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.WaitCause;
+import io.lineal.protocol.OverloadCause;
 
 /**
  * Answers waiting reads. One commit can release thousands of them, so large records are sent in
@@ -20,7 +21,8 @@ final class RecordReplier {
     this.replica = replica;
     this.calls = calls;
     this.pacer = new SendPacer(replica.runtime().scheduler(), this::resumeCalls);
-    this.queue = calls.createQueue(WaitCause.QUEUEING, pacer::isOpen);
+    this.queue =
+        calls.createQueue(WaitCause.QUEUEING, OverloadCause.LARGE_REPLY_QUEUE, pacer::isOpen);
   }
 
   /** Replies with the record at {@code handle}, or has {@code call} routed again later. */

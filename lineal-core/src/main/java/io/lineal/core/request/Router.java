@@ -29,6 +29,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.MutableRead;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -355,7 +356,7 @@ public final class Router {
     if (call.request instanceof WriteRequest
         && call.unresolvedAttempts == 0
         && sequencer.getAdmission().isSaturatedFor(call)) {
-      calls.fail(call, Status.OVERLOADED);
+      calls.failOverloaded(call, OverloadCause.WRITE_QUEUE);
     } else {
       calls.awaitLoad(call);
     }

@@ -16,6 +16,7 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -288,7 +289,7 @@ final class Sequencer {
       movePolicy.recordMove(key, Change.MAX_RECENT_WRITE_COUNT);
       if (!automatic) {
         replica.state().getHotKeyLimiter().limitKey(key);
-        calls.fail(call, Status.OVERLOADED);
+        calls.failOverloaded(call, OverloadCause.HOT_KEY);
         return;
       }
       nextMaster = runtime.getSite();

@@ -6,6 +6,7 @@ import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.MutableRead;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -45,7 +46,12 @@ public final class StandbyReader {
     } else if (replica.runtime().isExpired(read.getDeadlineNanos())) {
       refuseRead(read, Status.DEADLINE_EXCEEDED, responder);
     } else if (pendingLoadCount == MAX_PENDING_LOADS) {
-      refuseRead(read, Status.OVERLOADED, responder);
+      responder.respond(
+          read.getRequestId(),
+          Status.OVERLOADED,
+          OverloadCause.STANDBY_DISK_READS.encode(),
+          Bytes.EMPTY,
+          0);
     } else {
       loadRecord(read, responder);
     }

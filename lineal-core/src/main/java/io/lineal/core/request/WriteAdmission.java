@@ -9,6 +9,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
@@ -65,7 +66,8 @@ final class WriteAdmission {
     this.acknowledger = acknowledger;
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(runtime);
-    this.waitingWrites = calls.createQueue(WaitCause.QUEUEING, this::hasCapacity);
+    this.waitingWrites =
+        calls.createQueue(WaitCause.QUEUEING, OverloadCause.WRITE_QUEUE, this::hasCapacity);
     this.window =
         new LatencyWindow(
             calls.getCapacity().openShare(ShardCapacity.Resource.WRITE_WINDOW),
@@ -131,7 +133,10 @@ final class WriteAdmission {
     return (hasCapacityForKey(key) && !hotKeyQueues.containsKey(key))
         || hotKeyQueues
             .computeIfAbsent(
-                key, _ -> calls.createQueue(WaitCause.QUEUEING, () -> hasCapacityForKey(key)))
+                key,
+                _ ->
+                    calls.createQueue(
+                        WaitCause.QUEUEING, OverloadCause.HOT_KEY, () -> hasCapacityForKey(key)))
             .admitOrEnqueue(call);
   }
 
@@ -189,7 +194,7 @@ final class WriteAdmission {
       calls.fail(call, write.isRestore() ? Status.INVALID : Status.RESTORING);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (usesKeyRate && !movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
-      calls.fail(call, Status.OVERLOADED);
+      calls.failOverloaded(call, OverloadCause.HOT_KEY);
     } else if (replication.isLogFull()) {
       calls.fail(call, Status.QUEUE_FULL);
     } else if (acknowledger.lacksConfirmingSites(write)) {

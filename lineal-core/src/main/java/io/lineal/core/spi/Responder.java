@@ -1,5 +1,6 @@
 package io.lineal.core.spi;
 
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 
 /** Receives exactly one reply to each request, possibly inside the call that submitted it. */
@@ -9,7 +10,8 @@ public interface Responder {
    * Sends a reply. It must not call back into the replica.
    *
    * @param affectedCount for an {@code OK} update, the fields added plus the fields removed; for
-   *     {@code UNREACHABLE}, a bit for the ID of each site that is the cause
+   *     {@code UNREACHABLE}, a bit for the ID of each site that is the cause; for {@code
+   *     OVERLOADED}, the code of an {@link OverloadCause}
    * @param record valid only during this call: a record, a record header or nothing, as {@link
    *     Status} describes
    */

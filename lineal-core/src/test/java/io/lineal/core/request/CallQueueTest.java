@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
@@ -27,7 +28,8 @@ class CallQueueTest implements CallQueue.Calls {
   private final SharedPool pool = new SharedPool();
   private final LatencyWindow window = new LatencyWindow(pool.new Share(), FLOOR_COUNT, 16);
   private final CallQueue queue =
-      new CallQueue(this, WaitCause.QUEUEING, Long.MAX_VALUE, window::hasRoom);
+      new CallQueue(
+          this, WaitCause.QUEUEING, OverloadCause.WRITE_QUEUE, Long.MAX_VALUE, window::hasRoom);
   private final Deque<Work> stage = new ArrayDeque<>();
   private final Client heavy = new Client();
   private final Client light = new Client();
@@ -151,7 +153,7 @@ class CallQueueTest implements CallQueue.Calls {
   }
 
   @Override
-  public void refuseSuspended(Call call) {
+  public void refuseSuspended(Call call, OverloadCause cause) {
     ((Client) call.responder).refusedCount++;
   }
 

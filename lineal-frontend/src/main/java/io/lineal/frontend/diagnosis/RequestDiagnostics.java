@@ -1,11 +1,13 @@
 package io.lineal.frontend.diagnosis;
 
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
@@ -27,6 +29,7 @@ public final class RequestDiagnostics {
           Status.UNKNOWN);
 
   private final Map<Status, LongAdder> failureCounts = new EnumMap<>(Status.class);
+  private final Map<OverloadCause, LongAdder> overloadCounts = new ConcurrentHashMap<>();
   private final HotKeyCounter hotKeys = new HotKeyCounter(System::nanoTime);
   private final SlowRequestLog slowRequests;
 
@@ -44,11 +47,25 @@ public final class RequestDiagnostics {
   }
 
   /** Counts a reply if its status is a failure of the cluster, and not an outcome of the data. */
-  public void countIfFailure(Status status) {
+  public void countIfFailure(Status status, int affectedCount) {
+    if (status == Status.OVERLOADED) {
+      countOverload(OverloadCause.decode(affectedCount));
+    }
     LongAdder count = failureCounts.get(status);
     if (count != null) {
       count.increment();
     }
+  }
+
+  public void countOverload(OverloadCause cause) {
+    overloadCounts.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+  }
+
+  /** Returns the counts of the causes that have occurred, by their labels. */
+  public Map<String, Long> getOverloadCounts() {
+    Map<String, Long> counts = new TreeMap<>();
+    overloadCounts.forEach((cause, count) -> counts.put(cause.getLabel(), count.sum()));
+    return counts;
   }
 
   /** Returns the counts by status, in lower case. */

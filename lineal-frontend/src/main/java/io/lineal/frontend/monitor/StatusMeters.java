@@ -31,6 +31,7 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     status.replicas().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
     node.view().getDiagnostics().getFailureCounts().forEach(this::addFailures);
+    node.view().getDiagnostics().getOverloadCounts().forEach(this::addOverloads);
     NodeSecurity security = node.security();
     if (security != null) {
       security.authenticator().listMeters().forEach(this::addIdentity);
@@ -51,6 +52,11 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
         "Attempts that a replica refused or left unknown",
         Tags.of("status", status),
         count);
+  }
+
+  private void addOverloads(String cause, long count) {
+    addCounter(
+        "overloaded.requests", "Attempts refused as overloaded", Tags.of("cause", cause), count);
   }
 
   private void addQueueNode(QueueNodeStatus queueNode) {

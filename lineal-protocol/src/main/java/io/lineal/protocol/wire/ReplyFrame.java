@@ -3,6 +3,7 @@ package io.lineal.protocol.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Status;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +37,10 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
 
   public static ReplyFrame createRefusal(long requestId, Status status) {
     return new ReplyFrame(requestId, status, 0, Bytes.EMPTY);
+  }
+
+  public static ReplyFrame createOverloaded(long requestId, OverloadCause cause) {
+    return new ReplyFrame(requestId, Status.OVERLOADED, cause.encode(), Bytes.EMPTY);
   }
 
   /** Only {@link Status#INVALID} and {@link Status#FORBIDDEN} have a {@code cause}. */

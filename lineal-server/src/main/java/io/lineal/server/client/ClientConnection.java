@@ -7,6 +7,7 @@ import io.lineal.net.FairScheduler;
 import io.lineal.net.WorkCosts;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.MutableRead;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -232,7 +233,9 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
       return false;
     }
     bytesToSkip = Integer.BYTES + in.getUnsignedIntLE(in.readerIndex());
-    refuseRequest(in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES), Status.TOO_LARGE);
+    sendFrame(
+        ReplyFrame.createRefusal(
+            in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES), Status.TOO_LARGE));
     return true;
   }
 
@@ -270,7 +273,7 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
       replica.handleRequest(request, responder);
     } else if (handOffBytes > MAX_HAND_OFF_BYTES
         || !connections.tryReserveRelayedBytes(PendingRequests.estimateBytes(request))) {
-      refuseRequest(request, Status.OVERLOADED, responder);
+      refuseOverloaded(request.requestId(), OverloadCause.RELAY_MEMORY, responder);
     } else {
       handOffRequest(replica, request, responder);
     }
@@ -301,7 +304,7 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
                   connections.releaseRelayedBytes(fieldBytes);
                   responder.respond(requestId, status, affectedCount, copy, recordLength);
                 } else {
-                  refuseRequest(request, Status.OVERLOADED, responder);
+                  refuseOverloaded(request.requestId(), OverloadCause.RELAY_MEMORY, responder);
                 }
               });
         };
@@ -343,7 +346,7 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
         && recordLength > RecordFormat.HEADER_BYTES
         && status == Status.OK
         && !hasReplyCapacity(recordLength)) {
-      refuseRequest(requestId, Status.OVERLOADED);
+      refuseOverloaded(requestId, OverloadCause.REPLY_MEMORY, this);
     } else {
       sendReply(requestId, status, affectedCount, record, recordLength);
     }
@@ -374,7 +377,7 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
 
   private void sendPage(Frame answer) {
     if (answer instanceof ScanPageFrame page && !hasReplyCapacity(LARGE_REPLY_BYTES)) {
-      refuseRequest(page.requestId(), Status.OVERLOADED);
+      refuseOverloaded(page.requestId(), OverloadCause.REPLY_MEMORY, this);
     } else {
       long unsentBytes = output.getUnsentBytes();
       sendFrame(answer);
@@ -387,8 +390,9 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
     responder.respond(request.requestId(), status, 0, Bytes.EMPTY, 0);
   }
 
-  private void refuseRequest(long requestId, Status status) {
-    sendFrame(ReplyFrame.createRefusal(requestId, status));
+  private void refuseOverloaded(long requestId, OverloadCause cause, Responder responder) {
+    service.getRequestDiagnostics().countOverload(cause);
+    responder.respond(requestId, Status.OVERLOADED, cause.encode(), Bytes.EMPTY, 0);
   }
 
   private void sendFrame(Frame frame) {

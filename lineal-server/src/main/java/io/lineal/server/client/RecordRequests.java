@@ -3,6 +3,7 @@ package io.lineal.server.client;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.MutableRead;
+import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordTooLargeException;
@@ -70,7 +71,8 @@ final class RecordRequests {
             ? responder
             : FieldSelector.tryCreate(fieldNames, responder, waitingNameBytes);
     if (selector == null) {
-      sendRefusal(ReplyFrame.createRefusal(request.requestId(), Status.OVERLOADED), target);
+      sendRefusal(
+          ReplyFrame.createOverloaded(request.requestId(), OverloadCause.REQUEST_MEMORY), target);
     } else {
       submitter.accept(
           request,

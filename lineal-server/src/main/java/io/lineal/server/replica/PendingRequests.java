@@ -7,7 +7,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** The requests that one replica has not answered yet, which are answered for it if it stops. */
 public final class PendingRequests {
@@ -16,10 +16,10 @@ public final class PendingRequests {
 
   private final IntrusiveList<Entry> entries = new IntrusiveList<>();
 
-  private final Consumer<Status> onOtherStatus;
+  private final ObjIntConsumer<Status> onOtherStatus;
 
-  /** {@code onOtherStatus} gets the status of each reply that is not {@code OK}. */
-  PendingRequests(Consumer<Status> onOtherStatus) {
+  /** {@code onOtherStatus} gets the status and affected count of each reply other than OK. */
+  PendingRequests(ObjIntConsumer<Status> onOtherStatus) {
     this.onOtherStatus = onOtherStatus;
   }
 
@@ -71,7 +71,7 @@ public final class PendingRequests {
         long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
       answered = true;
       if (status != Status.OK) {
-        onOtherStatus.accept(status);
+        onOtherStatus.accept(status, affectedCount);
       }
       entries.remove(this);
       Replies.deliverReply(responder, requestId, status, affectedCount, record, recordLength);

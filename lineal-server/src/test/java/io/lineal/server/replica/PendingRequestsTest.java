@@ -22,7 +22,8 @@ class PendingRequestsTest {
   private static final Write LARGE_WRITE = Write.replace(Map.of("value", "x".repeat(1_000_000)));
 
   private final List<Status> otherStatuses = new ArrayList<>();
-  private final PendingRequests pending = new PendingRequests(otherStatuses::add);
+  private final PendingRequests pending =
+      new PendingRequests((status, _) -> otherStatuses.add(status));
   private final Map<Long, Responder> admitted = new HashMap<>();
   private final Map<Long, Status> replies = new HashMap<>();
 
