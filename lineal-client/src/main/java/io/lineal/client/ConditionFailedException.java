@@ -7,8 +7,13 @@ public final class ConditionFailedException extends LinealException {
   private final long version;
   private final int masterSite;
   private final boolean present;
+  private final int tag;
 
   public ConditionFailedException(long version, int masterSite, boolean present) {
+    this(version, masterSite, present, /* tag= */ 0);
+  }
+
+  ConditionFailedException(long version, int masterSite, boolean present, int tag) {
     super(
         "condition failed: the record is "
             + (present ? "present" : "absent")
@@ -17,6 +22,7 @@ public final class ConditionFailedException extends LinealException {
     this.version = version;
     this.masterSite = masterSite;
     this.present = present;
+    this.tag = tag;
   }
 
   /** Returns the record's current version. */
@@ -26,6 +32,11 @@ public final class ConditionFailedException extends LinealException {
 
   public int getMasterSite() {
     return masterSite;
+  }
+
+  /** For a node: returns the {@link io.lineal.protocol.IdempotencyStamp#tag} of the failure. */
+  public int getTag() {
+    return tag;
   }
 
   public boolean isPresent() {

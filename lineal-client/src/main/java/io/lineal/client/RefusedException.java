@@ -97,7 +97,8 @@ public final class RefusedException extends LinealException {
           QUEUE_FULL,
           DEADLINE_EXCEEDED,
           RESTORING,
-          NOT_ORDERED ->
+          NOT_ORDERED,
+          KEY_LIMIT ->
           true;
       default -> false;
     };
@@ -119,6 +120,14 @@ public final class RefusedException extends LinealException {
       case NOT_AN_INTEGER -> "the field's value is not a 64-bit decimal integer";
       case OVERFLOW -> "the increment would overflow a 64-bit integer";
       case NOT_ORDERED -> "the write cannot follow its predecessor yet";
+      case KEY_REUSED -> "the idempotency key was used for a different write to this record";
+      case KEY_EXPIRED ->
+          "the idempotency key has expired: it is over 60 s old, or older than a change of the"
+              + " record's master that lost its keys; check the client's clock";
+      case KEY_IN_FUTURE ->
+          "the time of the idempotency key is over 5 s ahead of the cluster's clock";
+      case KEY_LIMIT -> "the partition's memory for idempotency keys is full";
+      case NOT_FINALIZED -> "the request needs a finalized upgrade; run `lineal upgrade finalize`";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

@@ -293,7 +293,8 @@ public final class Write {
         siteCount,
         masterSite,
         expiry,
-        link == null ? WriteRequest.NO_PREDECESSOR : link.predecessorId());
+        link == null ? WriteRequest.NO_PREDECESSOR : link.predecessorId(),
+        link == null ? null : link.stamp());
   }
 
   int getFieldsLength() {

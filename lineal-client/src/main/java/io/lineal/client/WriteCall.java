@@ -5,6 +5,7 @@ import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.WriteFrame;
@@ -86,7 +87,7 @@ final class WriteCall extends ClientCall<WriteResult> {
   boolean acceptReply(Frame frame) {
     ReplyFrame reply = (ReplyFrame) frame;
     Status status = reply.status();
-    if (status == Status.OK || (status == Status.CONDITION_FAILED && isObsolete(reply))) {
+    if (status == Status.OK || isFinalRejection(reply)) {
       return true;
     }
     if (status != Status.UNKNOWN) {
@@ -110,7 +111,8 @@ final class WriteCall extends ClientCall<WriteResult> {
       session.observeVersion(key, version, initialToken);
     }
     if (status == Status.CONDITION_FAILED) {
-      throw new ConditionFailedException(version, masterSite, RecordFormat.isPresent(header, 0));
+      throw new ConditionFailedException(
+          version, masterSite, RecordFormat.isPresent(header, 0), reply.affectedCount());
     }
     long value = write.isIncrement() ? Counters.decodeField(header, RecordFormat.HEADER_BYTES) : 0;
     return new WriteResult(version, masterSite, status == Status.OK, reply.affectedCount(), value);
@@ -136,7 +138,10 @@ final class WriteCall extends ClientCall<WriteResult> {
     return session != null || !write.isIncrement();
   }
 
-  private boolean isObsolete(ReplyFrame reply) {
-    return write.toRequest(requestId, key, deadlineNanos, writeId).isObsoleteAt(getRecord(reply));
+  /** Returns true if {@code reply} proves that no attempt can commit. */
+  private boolean isFinalRejection(ReplyFrame reply) {
+    WriteRequest request = write.toRequest(requestId, key, deadlineNanos, writeId);
+    return request.isRecordedAs(reply.status())
+        || (reply.status() == Status.CONDITION_FAILED && request.isObsoleteAt(getRecord(reply)));
   }
 }

@@ -41,5 +41,15 @@ public enum Status {
   /** The result of an increment would exceed 64 bits. The reply has the current header. */
   OVERFLOW,
   /** T6: a write with a predecessor cannot follow it now. Send it again without one, after it. */
-  NOT_ORDERED
+  NOT_ORDERED,
+  /** T7: the idempotency key was used for a different write to this record. */
+  KEY_REUSED,
+  /** T8: the idempotency key is not remembered, and so old that it may have been forgotten. */
+  KEY_EXPIRED,
+  /** T8: the time of the idempotency key is ahead of the master's clock. */
+  KEY_IN_FUTURE,
+  /** T8: the partition's memory for idempotency keys is full. */
+  KEY_LIMIT,
+  /** U1: the request needs the current format level. */
+  NOT_FINALIZED
 }

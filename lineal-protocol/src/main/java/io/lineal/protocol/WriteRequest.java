@@ -2,6 +2,8 @@ package io.lineal.protocol;
 
 import static io.lineal.protocol.Limits.checkRange;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A write to one record.
  *
@@ -15,6 +17,7 @@ import static io.lineal.protocol.Limits.checkRange;
  * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
  * @param predecessorId T6: the ID of the write to this key that must have been ordered, or {@link
  *     #NO_PREDECESSOR}
+ * @param stamp T7: null unless {@code writeId} is derived from an idempotency key
  */
 public record WriteRequest(
     long requestId,
@@ -27,7 +30,8 @@ public record WriteRequest(
     int siteCount,
     int masterSite,
     ExpiryChange expiry,
-    long predecessorId)
+    long predecessorId,
+    @Nullable IdempotencyStamp stamp)
     implements Request {
   public static final long UNCONDITIONAL = -1;
   public static final long IF_ABSENT = -2;
@@ -59,12 +63,16 @@ public record WriteRequest(
   /** Added to an encoded operation if the ID of a predecessor follows. */
   public static final int PREDECESSOR_FLAG = 128;
 
+  /** Every bit that {@link #getOperationFlags} can return. */
+  public static final int OPERATION_FLAGS =
+      ExpiryChange.OPERATION_FLAG | PREDECESSOR_FLAG | IdempotencyStamp.OPERATION_FLAG;
+
   public static final int AUTOMATIC_MASTER = -1;
 
   /** Stands for the default of the identity or the cluster, which the receiving node fills in. */
   public static final int DEFAULT_SITE_COUNT = 0;
 
-  /** Creates a write without a predecessor. */
+  /** Creates a write without a predecessor or a stamp. */
   public WriteRequest(
       long requestId,
       Key key,
@@ -87,7 +95,8 @@ public record WriteRequest(
         siteCount,
         masterSite,
         expiry,
-        NO_PREDECESSOR);
+        NO_PREDECESSOR,
+        /* stamp= */ null);
   }
 
   /** Creates a write with {@link ExpiryChange#DEFAULT}. */
@@ -147,35 +156,46 @@ public record WriteRequest(
         && (condition > 0 || (condition == 0 && RecordFormat.isPresent(header, 0)));
   }
 
+  /** T7: returns true if {@code status} is the answer to every attempt of this write. */
+  public boolean isRecordedAs(Status status) {
+    return stamp != null && stamp.isFinal(status);
+  }
+
+  /** Returns the flags that announce the optional parts of an encoded write. */
+  public int getOperationFlags() {
+    return (expiry.isDefault() ? 0 : ExpiryChange.OPERATION_FLAG)
+        | (hasPredecessor() ? PREDECESSOR_FLAG : 0)
+        | (stamp == null ? 0 : IdempotencyStamp.OPERATION_FLAG);
+  }
+
   public WriteRequest withSiteCount(int newSiteCount) {
+    return copyWith(requestId, deadlineNanos, writeId, newSiteCount);
+  }
+
+  /** Returns the same write as another attempt. */
+  public WriteRequest withAttempt(long newRequestId, long newDeadlineNanos) {
+    return copyWith(newRequestId, newDeadlineNanos, writeId, siteCount);
+  }
+
+  public WriteRequest withWriteId(long newWriteId) {
+    return copyWith(requestId, deadlineNanos, newWriteId, siteCount);
+  }
+
+  private WriteRequest copyWith(
+      long newRequestId, long newDeadlineNanos, long newWriteId, int newSiteCount) {
     return new WriteRequest(
-        requestId,
+        newRequestId,
         key,
-        deadlineNanos,
-        writeId,
+        newDeadlineNanos,
+        newWriteId,
         operation,
         fields,
         condition,
         newSiteCount,
         masterSite,
         expiry,
-        predecessorId);
-  }
-
-  /** Returns the same write as another attempt. */
-  public WriteRequest withAttempt(long newRequestId, long newDeadlineNanos) {
-    return new WriteRequest(
-        newRequestId,
-        key,
-        newDeadlineNanos,
-        writeId,
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        predecessorId);
+        predecessorId,
+        stamp);
   }
 
   /**

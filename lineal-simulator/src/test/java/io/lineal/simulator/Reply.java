@@ -20,7 +20,11 @@ record Reply(Status status, int affectedCount, byte[] record) {
           INVALID,
           FORBIDDEN,
           NOT_AN_INTEGER,
-          OVERFLOW ->
+          OVERFLOW,
+          KEY_REUSED,
+          KEY_EXPIRED,
+          KEY_IN_FUTURE,
+          NOT_FINALIZED ->
           true;
       case NOT_LEADER,
           UNREACHABLE,
@@ -29,7 +33,8 @@ record Reply(Status status, int affectedCount, byte[] record) {
           DEADLINE_EXCEEDED,
           UNKNOWN,
           RESTORING,
-          NOT_ORDERED ->
+          NOT_ORDERED,
+          KEY_LIMIT ->
           false;
     };
   }

@@ -115,9 +115,8 @@ final class WriteChainScenarioTest extends ScriptedScenario {
                   /* siteCount= */ 1,
                   WriteRequest.AUTOMATIC_MASTER,
                   ExpiryChange.DEFAULT,
-                  chain.isEmpty()
-                      ? WriteRequest.NO_PREDECESSOR
-                      : chain.getLast().request.writeId())));
+                  chain.isEmpty() ? WriteRequest.NO_PREDECESSOR : chain.getLast().request.writeId(),
+                  /* stamp= */ null)));
     }
     return chain;
   }

@@ -36,16 +36,10 @@ import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.Transport;
-import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Operation;
-import io.lineal.protocol.ReadLevel;
-import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordDigest;
-import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
-import io.lineal.protocol.WriteRequest;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -100,8 +94,6 @@ public final class MessageCodec {
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
-  private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
-  private static final Operation[] OPERATIONS = Operation.values();
 
   private MessageCodec() {}
 
@@ -483,32 +475,9 @@ public final class MessageCodec {
   private static void writeForward(ByteSink output, Forward forward) {
     output.putByte(forward.site()).putLong(forward.senderEpoch()).putLong(forward.receiverEpoch());
     output.putLong(forward.routeVersion()).putLong(forward.localVersion());
-    Request request = forward.request();
     output.putBoolean(forward.needsCopy()).putByte(forward.clientSite());
     output.putLong(forward.clientVersion()).putBoolean(forward.redirected());
-    output.putBoolean(request instanceof WriteRequest);
-    output.putLong(request.requestId()).putSized(request.key().getBytes());
-    output.putLong(request.deadlineNanos());
-    switch (request) {
-      case ReadRequest read -> output.putByte(read.level().ordinal()).putLong(read.minVersion());
-      case WriteRequest write -> {
-        boolean hasExpiry = !write.expiry().isDefault();
-        output
-            .putLong(write.writeId())
-            .putByte(
-                write.operation().ordinal()
-                    | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0)
-                    | (write.hasPredecessor() ? WriteRequest.PREDECESSOR_FLAG : 0))
-            .putSized(write.fields());
-        output.putLong(write.condition()).putByte(write.siteCount()).putByte(write.masterSite());
-        if (hasExpiry) {
-          output.putLong(write.expiry().encode());
-        }
-        if (write.hasPredecessor()) {
-          output.putLong(write.predecessorId());
-        }
-      }
-    }
+    RequestCodec.writeRequest(output, forward.request());
   }
 
   private static Forward readForward(ByteBuffer input) {
@@ -522,36 +491,7 @@ public final class MessageCodec {
         input.get(),
         input.getLong(),
         readBoolean(input),
-        readRequest(input));
-  }
-
-  private static Request readRequest(ByteBuffer input) {
-    boolean isWrite = readBoolean(input);
-    long requestId = input.getLong();
-    Key key = Key.wrap(readSized(input));
-    long deadlineNanos = input.getLong();
-    if (!isWrite) {
-      return new ReadRequest(
-          requestId, key, deadlineNanos, READ_LEVELS[input.get()], input.getLong());
-    }
-    long writeId = input.getLong();
-    int operationCode = Byte.toUnsignedInt(input.get());
-    return new WriteRequest(
-        requestId,
-        key,
-        deadlineNanos,
-        writeId,
-        OPERATIONS[operationCode & ~(ExpiryChange.OPERATION_FLAG | WriteRequest.PREDECESSOR_FLAG)],
-        readSized(input),
-        input.getLong(),
-        input.get(),
-        input.get(),
-        (operationCode & ExpiryChange.OPERATION_FLAG) == 0
-            ? ExpiryChange.DEFAULT
-            : ExpiryChange.decode(input.getLong()),
-        (operationCode & WriteRequest.PREDECESSOR_FLAG) == 0
-            ? WriteRequest.NO_PREDECESSOR
-            : input.getLong());
+        RequestCodec.readRequest(input));
   }
 
   private static void writeCopyRequest(ByteSink output, CopyRequest request) {
@@ -618,11 +558,11 @@ public final class MessageCodec {
     return new ScanPosition(input.getInt(), readSized(input));
   }
 
-  private static boolean readBoolean(ByteBuffer input) {
+  static boolean readBoolean(ByteBuffer input) {
     return input.get() != 0;
   }
 
-  private static byte[] readSized(ByteBuffer input) {
+  static byte[] readSized(ByteBuffer input) {
     byte[] bytes = new byte[Formats.readCount(input)];
     input.get(bytes);
     return bytes;

@@ -25,6 +25,7 @@ import io.lineal.core.format.TakeoverState;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -272,7 +273,12 @@ class MessageCodecTest {
                 : new ExpiryChange(
                     ExpiryChange.Kind.AFTER,
                     random.nextLong(1, 1L << 40),
-                    drawElement(ExpiryChange.Condition.values())));
+                    drawElement(ExpiryChange.Condition.values())),
+            WriteRequest.NO_PREDECESSOR,
+            random.nextBoolean()
+                ? null
+                : new IdempotencyStamp(
+                    random.nextLong(1, 1L << 48), drawLong(), random.nextInt(256)));
   }
 
   private List<LostRange> drawLostRanges() {

@@ -27,6 +27,7 @@ public final class LinkedWrite {
     isTaken = true;
     // A write with its caller's ID keeps that, which ends the chain behind it.
     WriteLink own = write.getLink();
-    return write.withLink(own == null ? link : new WriteLink(own.writeId(), link.predecessorId()));
+    return write.withLink(
+        own == null ? link : new WriteLink(own.writeId(), link.predecessorId(), own.stamp()));
   }
 }

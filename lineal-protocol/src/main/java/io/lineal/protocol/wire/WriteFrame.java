@@ -1,6 +1,7 @@
 package io.lineal.protocol.wire;
 
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.WriteRequest;
@@ -24,22 +25,24 @@ public record WriteFrame(WriteRequest request) implements Frame {
 
   @Override
   public void writeBody(ByteBuf out) {
-    boolean hasExpiry = !request.expiry().isDefault();
     out.writeLongLE(request.requestId())
         .writeLongLE(request.deadlineNanos())
         .writeLongLE(request.writeId())
         .writeLongLE(request.condition())
-        .writeByte(
-            FrameEncoding.getCode(request.operation())
-                | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0)
-                | (request.hasPredecessor() ? WriteRequest.PREDECESSOR_FLAG : 0))
+        .writeByte(FrameEncoding.getCode(request.operation()) | request.getOperationFlags())
         .writeByte(request.siteCount())
         .writeByte(request.masterSite());
-    if (hasExpiry) {
+    if (!request.expiry().isDefault()) {
       out.writeLongLE(request.expiry().encode());
     }
     if (request.hasPredecessor()) {
       out.writeLongLE(request.predecessorId());
+    }
+    IdempotencyStamp stamp = request.stamp();
+    if (stamp != null) {
+      out.writeLongLE(stamp.createdMillis())
+          .writeLongLE(stamp.fingerprint())
+          .writeByte(stamp.tag());
     }
     FrameEncoding.writeShortBytes(out, request.key().getBytes());
     out.writeBytes(request.fields());
@@ -53,9 +56,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
     int operationCode = in.readUnsignedByte();
     Operation operation =
         FrameEncoding.decodeEnum(
-            operationCode & ~(ExpiryChange.OPERATION_FLAG | WriteRequest.PREDECESSOR_FLAG),
-            OPERATIONS,
-            "operation");
+            operationCode & ~WriteRequest.OPERATION_FLAGS, OPERATIONS, "operation");
     int siteCount = in.readByte();
     int masterSite = in.readByte();
     ExpiryChange expiry =
@@ -66,6 +67,10 @@ public record WriteFrame(WriteRequest request) implements Frame {
         (operationCode & WriteRequest.PREDECESSOR_FLAG) == 0
             ? WriteRequest.NO_PREDECESSOR
             : in.readLongLE();
+    IdempotencyStamp stamp =
+        (operationCode & IdempotencyStamp.OPERATION_FLAG) == 0
+            ? null
+            : new IdempotencyStamp(in.readLongLE(), in.readLongLE(), in.readUnsignedByte());
     Key key = Key.wrap(FrameEncoding.readShortBytes(in));
     byte[] fields = FrameEncoding.readRemainingBytes(in);
     return new WriteFrame(
@@ -80,6 +85,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
             siteCount,
             masterSite,
             expiry,
-            predecessorId));
+            predecessorId,
+            stamp));
   }
 }

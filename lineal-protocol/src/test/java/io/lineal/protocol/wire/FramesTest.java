@@ -7,6 +7,7 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.PullRequest;
@@ -83,7 +84,8 @@ class FramesTest {
                   1,
                   WriteRequest.AUTOMATIC_MASTER,
                   ExpiryChange.NEVER,
-                  /* predecessorId= */ -4)),
+                  /* predecessorId= */ -4,
+                  new IdempotencyStamp(1_800_000_000_000L, -5, 255))),
           new WriteFrame(
               new WriteRequest(
                   1,
