@@ -309,6 +309,10 @@
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.net.preferIPv4Stack=true -Djqwik.reporting.onlyfailures=true</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <!-- Makes seeded tests repeatable. The same property on the command line overrides it. -->
+            <lineal.test.keyHashSeed>1</lineal.test.keyHashSeed>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

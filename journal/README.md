@@ -166,4 +166,5 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [A second reading of the store and of the changed tests](store-review.md)
 - [An independent check of 0.3.0](independent-check.md)
 - [A second independent check of 0.3.0](second-independent-check.md)
+- [A third independent check of 0.3.0](third-independent-check.md)
 - [Conflicting promises](conflicting-promises.md)

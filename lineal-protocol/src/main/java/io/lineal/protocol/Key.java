@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The name of a record. Keys sort by slot, then by unsigned bytes. */
 public final class Key implements Comparable<Key> {
-  // End users choose keys, so the seed is random: nobody can precompute colliding keys.
-  private static final long HASH_SEED = new SecureRandom().nextLong();
+  // End users choose keys, so the seed is random: nobody can precompute colliding keys. Tests set
+  // the property, because the hashes decide eviction and iteration order.
+  private static final long HASH_SEED =
+      Long.getLong("lineal.test.keyHashSeed", new SecureRandom().nextLong());
   private static final Hasher64 HASHER = Hashing.komihash5_0(HASH_SEED);
   private static final int NOT_COMPUTED = -1;
 

@@ -314,6 +314,26 @@ final class DiskFaultTest {
     assertThat(verifyRecords(machine)).isEmpty();
   }
 
+  /** The restarted store's warmer reads the last segment's summary, and then its records. */
+  @Test
+  void readErrorThatMovesFromSummaryToRecordsStopsTheStoreWithoutLoss() throws IOException {
+    restartMachine();
+    List<String> names =
+        directory.listFiles().stream().filter(name -> name.endsWith(".segment")).toList();
+    names.forEach(
+        name -> directory.setUnreadableSector(name, directory.getBytes(name).length - 4096));
+    machine.runUntil(
+        () -> names.stream().anyMatch(name -> directory.getFailedSectorCount(name) > 0));
+    names.forEach(name -> directory.setUnreadableSector(name, 0));
+    machine.runFor(Duration.ofSeconds(1));
+    assertThat(machine.getFailure()).hasMessageEndingWith(".segment is unreadable");
+
+    restartMachine();
+    directory.clearUnreadableSectors();
+
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
   @Test
   void lostKeysAreReportedAsCorruption() {
     SimulatedDirectory missingSegment = directory.createCrashImage(random);

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -148,7 +149,7 @@ final class PowerLossTest {
         moveUnreadableSectors();
       }
       runOperation(machine);
-      if (random.nextInt(500) == 0) {
+      if (verifyFailure(machine.getFailure()) || random.nextInt(500) == 0) {
         machine = restartProcess(machine, cacheBytes);
       }
     }
@@ -157,6 +158,22 @@ final class PowerLossTest {
     assertThat(durablePosition).isPositive();
     assertThat(imageCount).isGreaterThan(100);
     assertThat(deltaCount).isGreaterThanOrEqualTo(cacheBytes < 1 << 20 ? 20 : 0);
+  }
+
+  /**
+   * Returns true if the store has stopped. It may do so only for a segment whose summary and
+   * records both failed a read, as when the unreadable sector moves between those two reads.
+   */
+  private boolean verifyFailure(@Nullable Throwable failure) {
+    if (failure == null) {
+      return false;
+    }
+    assertThat(failure).hasMessageMatching("[0-9]+\\.segment is unreadable");
+    String message = requireNonNull(failure.getMessage());
+    assertThat(directory.getFailedSectorCount(message.substring(0, message.indexOf(' '))))
+        .as(message)
+        .isGreaterThan(1);
+    return true;
   }
 
   /** Spares most summaries, because a store stops if one fails together with a record. */
@@ -174,6 +191,9 @@ final class PowerLossTest {
     Key key = keys.get(random.nextInt(KEY_COUNT));
     int choice = random.nextInt(1000);
     machine.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
+    if (machine.getFailure() != null) {
+      return;
+    }
     if (choice < 300) {
       machine.store.load(key, () -> verifyCached(machine, key));
     } else if (choice < 500) {
@@ -197,7 +217,10 @@ final class PowerLossTest {
   }
 
   private void putRecord(SimulatedMachine machine, Key key) {
-    machine.runUntil(() -> !machine.store.isFull());
+    machine.runUntil(() -> !machine.store.isFull() || machine.getFailure() != null);
+    if (machine.getFailure() != null) {
+      return;
+    }
     byte[] record = createRecord(random.nextInt(1, shape.nameCount + 1), /* removalPercent= */ 0);
     int choice = shape == Shape.EXPIRING ? random.nextInt(30) : Integer.MAX_VALUE;
     if (choice < 10) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -39,6 +40,7 @@ final class SimulatedDirectory implements StoreDirectory {
 
   private static final class Contents {
     private final List<Change> unsyncedChanges = new ArrayList<>();
+    private final Set<Integer> failedOffsets = new TreeSet<>();
     private byte[] durableBytes;
     private byte[] bytes;
     private int unreadableOffset = -1;
@@ -76,6 +78,11 @@ final class SimulatedDirectory implements StoreDirectory {
 
   void clearUnreadableSectors() {
     files.values().forEach(file -> file.unreadableOffset = -1);
+  }
+
+  /** Returns the number of different sectors that have failed a read since the file's last sync. */
+  int getFailedSectorCount(String name) {
+    return requireNonNull(files.get(name)).failedOffsets.size();
   }
 
   /** Returns the file's bytes, which a test may change. */
@@ -161,6 +168,7 @@ final class SimulatedDirectory implements StoreDirectory {
       if (file.unreadableOffset >= 0
           && file.unreadableOffset < offset + length
           && offset < file.unreadableOffset + SECTOR_BYTES) {
+        file.failedOffsets.add(file.unreadableOffset);
         throw new IOException("Input/output error");
       }
       int count = Math.clamp(file.bytes.length - offset, 0, length);
@@ -195,6 +203,7 @@ final class SimulatedDirectory implements StoreDirectory {
     @Override
     public void sync() throws IOException {
       file.unsyncedChanges.clear();
+      file.failedOffsets.clear();
       if (failingSyncs) {
         file.bytes = file.durableBytes.clone();
         throw new IOException("Input/output error");

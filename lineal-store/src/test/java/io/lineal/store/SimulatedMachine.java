@@ -133,7 +133,9 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
     long deadlineNanos = nanos + TIMEOUT_NANOS;
     while (!condition.getAsBoolean()) {
       if (failure != null || nanos > deadlineNanos) {
-        throw new AssertionError("the store failed, or the condition stayed false", failure);
+        throw new AssertionError(
+            failure == null ? "the condition stayed false" : "the store failed: " + failure,
+            failure);
       }
       Event event = events.remove();
       nanos = event.nanos();
