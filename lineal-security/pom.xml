@@ -14,6 +14,18 @@
       <artifactId>lineal-config</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-status</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

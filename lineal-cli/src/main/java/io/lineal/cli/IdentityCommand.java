@@ -32,7 +32,9 @@ final class IdentityCommand {
       String name,
       List<String> rights,
       List<String> keyPrefixes,
+      List<String> allowedFields,
       List<String> excludedFields,
+      boolean auditAccess,
       boolean readsLatest,
       @Nullable String defaultReadLevel,
       String requiredReadLevel,
@@ -58,11 +60,23 @@ final class IdentityCommand {
     private List<String> keyPrefixes = new ArrayList<>();
 
     @Option(
+        names = "--allow-fields",
+        paramLabel = "FIELD[,FIELD...]",
+        description =
+            "The only fields that the identity can read or change. " + NameLists.DESCRIPTION)
+    private List<String> allowedFields = new ArrayList<>();
+
+    @Option(
         names = "--exclude-fields",
         paramLabel = "FIELD[,FIELD...]",
         description =
             "The fields that the identity can neither read nor change. " + NameLists.DESCRIPTION)
     private List<String> excludedFields = new ArrayList<>();
+
+    @Option(
+        names = "--audit-access",
+        description = "Adds each record that it reads or writes to the audit log.")
+    private boolean auditsAccess;
 
     @Option(names = "--reads-latest", description = "Requires latest of its Redis reads only.")
     private boolean readsLatest;
@@ -114,7 +128,9 @@ final class IdentityCommand {
           name,
           rights.stream().map(Right::parse).collect(Collectors.toSet()),
           NameLists.splitLists(keyPrefixes),
+          NameLists.splitLists(allowedFields),
           NameLists.splitLists(excludedFields),
+          auditsAccess,
           readsLatest,
           new ConsistencyRules(
               defaultReadLevel,
@@ -178,15 +194,20 @@ final class IdentityCommand {
     } else {
       for (Entry entry : entries) {
         out.printf(
-            "%-24s rights %s  %sexcluded fields %s  expires %s%s%n",
+            "%-24s rights %s  %s%s  expires %s%s%n",
             entry.name(),
             entry.rights(),
             entry.keyPrefixes().isEmpty()
                 ? ""
                 : ClientCommand.escapeText("key prefixes " + entry.keyPrefixes() + "  "),
-            ClientCommand.escapeText(entry.excludedFields().toString()),
+            ClientCommand.escapeText(
+                entry.allowedFields().isEmpty()
+                    ? "excluded fields " + entry.excludedFields()
+                    : "allowed fields " + entry.allowedFields()),
             Objects.requireNonNullElse(entry.expires(), "never"),
-            formatConsistency(entry) + formatQuota(entry));
+            formatConsistency(entry)
+                + formatQuota(entry)
+                + (entry.auditAccess() ? "  access audited" : ""));
       }
     }
     out.flush();
@@ -221,7 +242,9 @@ final class IdentityCommand {
         identity.name(),
         identity.listRightNames(),
         identity.keyPrefixes(),
+        identity.allowedFields(),
         identity.excludedFields(),
+        identity.auditsAccess(),
         identity.readsLatest(),
         defaultLevel == null ? null : ConsistencyRules.formatLevel(defaultLevel),
         ConsistencyRules.formatLevel(rules.requiredReadLevel()),

@@ -97,6 +97,13 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
     node.awaitTermination();
   }
 
+  /** The process halts after this, so the audit log cannot be left to the main thread. */
+  private static void closeQueueNode(QueueNode node, SecurityLoader security) {
+    try (security) {
+      node.close();
+    }
+  }
+
   private static void runQueueNode(ClusterConfig config, QueueNodeConfig self)
       throws IOException, InterruptedException {
     ThreadPinner.start(List.of(), /* shardCount= */ 0);
@@ -112,7 +119,8 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
                   self.dataDirectory(),
                   config.settings().getMaxFileAge(),
                   security.loadTls(config, self)));
-      ServerLifecycle.closeAtExit(node::close, Duration.ZERO);
+      security.startAuditLog(config, self);
+      ServerLifecycle.closeAtExit(() -> closeQueueNode(node, security), Duration.ZERO);
       try (QueueHttpServer _ =
           self.findHttpAddress().isEmpty()
               ? null

@@ -90,6 +90,11 @@ public record CertificateAuthority(Credential credential) {
     }
   }
 
+  /** Returns the name to which {@link #issueCredential} has issued {@code certificate}. */
+  static String getNodeName(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
+  }
+
   boolean isIssuerOf(X509Certificate certificate) {
     try {
       certificate.verify(credential.certificate().getPublicKey());

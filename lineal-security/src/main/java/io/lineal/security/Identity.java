@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * A service identity.
  *
  * @param keyPrefixes the starts of the keys that it may use, or none for all keys
+ * @param allowedFields the only fields that it can read and change, or none for all fields
  * @param excludedFields the fields that it can neither read nor change
+ * @param auditsAccess true if each record that it reads or writes is in the audit log
  * @param readsLatest true if {@code LATEST} is required of its Redis reads
  * @param tokenHash from {@link Tokens#computeHash}
  * @param expiry the time from which the token is refused, or null for never
@@ -20,7 +22,9 @@ public record Identity(
     String name,
     Set<Right> rights,
     List<String> keyPrefixes,
+    List<String> allowedFields,
     List<String> excludedFields,
+    boolean auditsAccess,
     boolean readsLatest,
     ConsistencyRules consistency,
     Quota quota,
@@ -31,13 +35,11 @@ public record Identity(
     Checks.checkName(name);
     rights = Set.copyOf(rights);
     keyPrefixes = keyPrefixes.stream().map(KeyScope::checkPrefix).toList();
-    excludedFields = List.copyOf(excludedFields);
-    for (String field : excludedFields) {
-      // "a, b" would otherwise exclude " b", and leave b readable.
-      if (field.isEmpty() || !field.equals(field.strip())) {
-        throw new IllegalArgumentException(
-            "excluded field '%s' is empty, or starts or ends with white space".formatted(field));
-      }
+    allowedFields = allowedFields.stream().map(FieldScope::checkAllowedName).toList();
+    excludedFields = excludedFields.stream().map(FieldScope::checkExcludedName).toList();
+    if (!allowedFields.isEmpty() && !excludedFields.isEmpty()) {
+      throw new IllegalArgumentException(
+          "an identity has either allowed or excluded fields, but not both");
     }
     if (!tokenHash.matches("[0-9a-f]{64}")) {
       throw new IllegalArgumentException("token_sha256 is not 64 hexadecimal digits");

@@ -53,6 +53,12 @@ final class IdentityFile {
       if (!identity.keyPrefixes().isEmpty()) {
         text.append("\nkey_prefixes = ").append(formatArray(identity.keyPrefixes()));
       }
+      if (!identity.allowedFields().isEmpty()) {
+        text.append("\nallowed_fields = ").append(formatArray(identity.allowedFields()));
+      }
+      if (identity.auditsAccess()) {
+        text.append("\naudit_access = true");
+      }
       appendConsistency(text, identity.consistency());
       appendQuota(text, identity.quota());
       if (identity.expiry() != null) {
@@ -107,7 +113,9 @@ final class IdentityFile {
         "name",
         "rights",
         "key_prefixes",
+        "allowed_fields",
         "excluded_fields",
+        "audit_access",
         "reads_latest",
         "default_read_level",
         "required_read_level",
@@ -121,6 +129,9 @@ final class IdentityFile {
     List<Right> rights = section.findValues("rights", Right::parse).orElse(List.of());
     Optional<List<String>> prefixes = section.findValues("key_prefixes", KeyScope::checkPrefix);
     List<String> fields = section.findValues("excluded_fields", text -> text).orElse(List.of());
+    Optional<List<String>> allowed =
+        section.findValues("allowed_fields", FieldScope::checkAllowedName);
+    boolean auditsAccess = section.findValue("audit_access", Units::parseBoolean).orElse(false);
     boolean readsLatest = section.findValue("reads_latest", Units::parseBoolean).orElse(false);
     ConsistencyRules consistency = readConsistency(section);
     Quota quota =
@@ -135,8 +146,12 @@ final class IdentityFile {
             new Identity(
                 name,
                 Set.copyOf(rights),
-                prefixes.map(IdentityFile::checkNotEmpty).orElse(List.of()),
+                prefixes.map(list -> checkNotEmpty(list, "key_prefixes", "keys")).orElse(List.of()),
+                allowed
+                    .map(list -> checkNotEmpty(list, "allowed_fields", "fields"))
+                    .orElse(List.of()),
                 fields,
+                auditsAccess,
                 readsLatest,
                 consistency,
                 quota,
@@ -144,15 +159,12 @@ final class IdentityFile {
                 expiry.orElse(null)));
   }
 
-  /**
-   * Refuses an empty {@code key_prefixes}. An operator would mean no key by it, but an identity
-   * without prefixes may use all keys.
-   */
-  private static List<String> checkNotEmpty(List<String> prefixes) {
-    if (prefixes.isEmpty()) {
-      throw new IllegalArgumentException("key_prefixes is empty; omit it to allow all keys");
+  /** An operator would mean nothing by an empty list, but an identity without one may use all. */
+  private static List<String> checkNotEmpty(List<String> list, String key, String noun) {
+    if (list.isEmpty()) {
+      throw new IllegalArgumentException(key + " is empty; omit it to allow all " + noun);
     }
-    return prefixes;
+    return list;
   }
 
   private static ConsistencyRules readConsistency(TomlSection section) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** The TLS endpoints of one node. A new connection uses the files as last loaded. Thread-safe. */
 public final class NodeTls {
-  private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
+  private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
 
   private final Path credentialFile;
   private final Path trustFile;
@@ -120,15 +120,28 @@ public final class NodeTls {
     return isNode(channel, Instant.now());
   }
 
-  /** A resumed session skips the validation, and BoringSSL's TLS 1.3 tickets last for two days. */
+  /** Returns the name in the peer's certificate, or null unless {@link #isNode} is true. */
+  public static @Nullable String findNodeName(Channel channel) {
+    X509Certificate peer = findPeerCertificate(channel, Instant.now());
+    return peer == null ? null : CertificateAuthority.getNodeName(peer);
+  }
+
   static boolean isNode(Channel channel, Instant now) {
+    return findPeerCertificate(channel, now) != null;
+  }
+
+  /** A resumed session skips the validation, and BoringSSL's TLS 1.3 tickets last for two days. */
+  private static @Nullable X509Certificate findPeerCertificate(Channel channel, Instant now) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
     try {
       return handler != null
-          && handler.engine().getSession().getPeerCertificates()[0] instanceof X509Certificate peer
-          && !now.isAfter(peer.getNotAfter().toInstant());
+              && handler.engine().getSession().getPeerCertificates()[0]
+                  instanceof X509Certificate peer
+              && !now.isAfter(peer.getNotAfter().toInstant())
+          ? peer
+          : null;
     } catch (SSLPeerUnverifiedException _) {
-      return false;
+      return null;
     }
   }
 
@@ -138,7 +151,7 @@ public final class NodeTls {
     List<X509Certificate> authorities = Pem.readCertificates(trustFile);
     if (!credential.equals(material.credential()) || !authorities.equals(material.authorities())) {
       material = createMaterial(credential, authorities);
-      AUDIT.info("certificate=[{}] trusted_ca_count={}", credential, authorities.size());
+      LOG.info("certificate=[{}] trusted_ca_count={}", credential, authorities.size());
     }
   }
 

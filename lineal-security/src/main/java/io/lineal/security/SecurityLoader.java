@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.security.audit.FileAuditLog;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -25,6 +26,8 @@ public final class SecurityLoader implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("security-reload").daemon().factory());
 
+  private final FileAuditLog auditLog = new FileAuditLog();
+
   /** Returns null if the cluster has no security. */
   public @Nullable NodeTls loadTls(ClusterConfig config, NodeConfig node) throws IOException {
     Optional<SecurityDirectory> directory = SecurityDirectory.find(config);
@@ -44,14 +47,23 @@ public final class SecurityLoader implements AutoCloseable {
       return null;
     }
     Authenticator authenticator =
-        new Authenticator(SecurityDirectory.find(config).orElseThrow().getIdentityFile());
+        new Authenticator(SecurityDirectory.find(config).orElseThrow().getIdentityFile(), auditLog);
     scheduleReload(authenticator::reloadIdentities);
-    return new NodeSecurity(tls, authenticator);
+    return new NodeSecurity(tls, authenticator, auditLog);
+  }
+
+  /** Starts to write the audit log of a secured node, once it has locked its data directory. */
+  public void startAuditLog(ClusterConfig config, NodeConfig node) {
+    if (config.securityDirectory().isPresent()) {
+      auditLog.startWriting(
+          node.dataDirectory().resolve(FileAuditLog.DIRECTORY_NAME), node.name(), 64 << 20, null);
+    }
   }
 
   @Override
   public void close() {
     executor.shutdown();
+    auditLog.close();
   }
 
   private void scheduleReload(Reload reload) {

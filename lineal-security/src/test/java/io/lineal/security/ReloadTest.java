@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.config.Address;
+import io.lineal.protocol.Key;
+import io.lineal.security.audit.AuditLog;
+import io.lineal.security.audit.Origin;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -31,7 +34,8 @@ final class ReloadTest {
   void readsAnIdentityFileAsAnEditorSavesIt() throws IOException {
     Path file = writeIdentity("Rights = ['READ']\r\nExpires = 2999-01-01T00:00:00Z");
 
-    AccessPolicy policy = new Authenticator(file).authenticate(token).getPolicy();
+    AccessPolicy policy =
+        new Authenticator(file, AuditLog.DISCARDING).authenticateRequest(token, Origin.NONE);
 
     assertThat(policy.hasRight(Right.READ)).isTrue();
     assertThat(policy.hasRight(Right.WRITE)).isFalse();
@@ -40,20 +44,61 @@ final class ReloadTest {
   @Test
   void keepsThePreviousIdentitiesIfTheFileIsInvalid() throws IOException {
     Authenticator authenticator =
-        new Authenticator(writeIdentity("excluded_fields = ['password']"));
-    Principal principal = authenticator.authenticate(token);
+        new Authenticator(writeIdentity("excluded_fields = ['password']"), AuditLog.DISCARDING);
+    Principal principal = authenticator.authenticateConnection(token, Origin.NONE);
 
     writeIdentity("exclude_fields = ['password']");
 
     assertThatThrownBy(authenticator::reloadIdentities)
         .hasMessageContaining("identities.toml:6: unknown key");
-    assertThat(principal.getPolicy().hasExcludedFields()).isTrue();
+    assertThat(principal.getPolicy().hasHiddenFields()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "allowed_fields = []|allowed_fields is empty",
+        "allowed_fields = [' name']|starts or ends with white space",
+        "allowed_fields = ['a'];excluded_fields = ['b']|but not both"
+      })
+  void refusesAnAmbiguousListOfFields(String lines, String cause) throws IOException {
+    Path file = writeIdentity(lines.replace(';', '\n'));
+
+    assertThatThrownBy(() -> new Authenticator(file, AuditLog.DISCARDING))
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void logsFailuresAndChangesOfIdentities() throws IOException {
+    RecordingAuditLog log = new RecordingAuditLog();
+    Authenticator authenticator = new Authenticator(writeIdentity(""), log);
+    Principal principal = authenticator.authenticateConnection(token, Origin.NONE);
+
+    assertThatThrownBy(() -> authenticator.authenticateRequest("other", Origin.NONE))
+        .isInstanceOf(AuthenticationException.class);
+    writeIdentity("audit_access = true\nrights = ['read']");
+    authenticator.reloadIdentities();
+    principal.getPolicy().checkRead(Key.of("ada"));
+    writeIdentity("expires = 2001-01-01 00:00:00Z");
+    authenticator.reloadIdentities();
+    assertThatThrownBy(principal::getPolicy).isInstanceOf(AuthenticationException.class);
+
+    assertThat(log.listEvents())
+        .containsExactly(
+            "ADMIN load_identity",
+            "AUTHENTICATION authenticate unknown_token",
+            "ADMIN load_identity",
+            "ACCESS read a ada",
+            "ADMIN remove_identity",
+            "AUTHENTICATION authenticate a token_removed");
   }
 
   @Test
   void expiryReachesAnAuthenticatedPrincipal() throws IOException {
-    Authenticator authenticator = new Authenticator(writeIdentity(""));
-    Principal principal = authenticator.authenticate(token);
+    Authenticator authenticator = new Authenticator(writeIdentity(""), AuditLog.DISCARDING);
+    Principal principal = authenticator.authenticateConnection(token, Origin.NONE);
 
     writeIdentity("expires = 2001-01-01 00:00:00Z");
     authenticator.reloadIdentities();

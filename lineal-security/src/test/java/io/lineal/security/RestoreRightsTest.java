@@ -3,7 +3,6 @@ package io.lineal.security;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -41,7 +40,7 @@ final class RestoreRightsTest {
   }
 
   private static AccessPolicy createPolicy(Set<Right> rights, List<String> excludedFields) {
-    return new AccessPolicy(
-        "service", rights, List.of(), excludedFields, false, ConsistencyRules.INHERITED);
+    return new RecordingAuditLog()
+        .createPolicy(rights, List.of(), List.of(), excludedFields, false);
   }
 }

@@ -23,9 +23,11 @@ import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.queue.LogProvider;
 import io.lineal.security.AuthenticationException;
+import io.lineal.security.Authenticator;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.Principal;
+import io.lineal.security.audit.Origin;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
 import io.lineal.server.client.DiagnosisCommands;
@@ -196,14 +198,21 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   }
 
   private Principal authenticateClient(HelloFrame hello, Channel channel) {
-    if (security == null || NodeTls.isNode(channel)) {
+    if (security == null) {
       return Principal.UNRESTRICTED;
     }
-    if (hello.token().isEmpty()) {
-      throw new MalformedFrameException("the token of a service identity is required");
+    Authenticator authenticator = security.authenticator();
+    Origin origin = Origin.of("native", channel.remoteAddress());
+    String nodeName = NodeTls.findNodeName(channel);
+    if (nodeName != null) {
+      return new Principal.Fixed(authenticator.createNodePolicy(nodeName, origin));
     }
     try {
-      return security.authenticator().authenticate(hello.token());
+      if (hello.token().isEmpty()) {
+        throw authenticator.refuseMissingToken(
+            origin, "the token of a service identity is required");
+      }
+      return authenticator.authenticateConnection(hello.token(), origin);
     } catch (AuthenticationException e) {
       throw new MalformedFrameException(requireNonNull(e.getMessage()));
     }

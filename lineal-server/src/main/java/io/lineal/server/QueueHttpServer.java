@@ -18,6 +18,7 @@ import io.lineal.queue.QueueNodeHealth;
 import io.lineal.queue.journal.JournalStatistics;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.NodeSecurity;
+import io.lineal.security.audit.Origin;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -133,7 +134,7 @@ public final class QueueHttpServer implements AutoCloseable {
   }
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
-    if (isAuthenticated(exchange.getRequestHeaders().getFirst("Authorization"))) {
+    if (isAuthenticated(exchange)) {
       sendBody(exchange, HTTP_OK, METRICS_TYPE, registry.scrape());
     } else {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
@@ -142,20 +143,23 @@ public final class QueueHttpServer implements AutoCloseable {
   }
 
   /** As at a storage node, any valid identity may read the metrics. */
-  private boolean isAuthenticated(@Nullable String authorization) {
+  private boolean isAuthenticated(HttpExchange exchange) {
     if (security == null) {
       return true;
     }
+    Origin origin = Origin.of("http", exchange.getRemoteAddress());
+    String authorization = exchange.getRequestHeaders().getFirst("Authorization");
     if (authorization == null
         || !authorization.regionMatches(
             /* ignoreCase= */ true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      security.authenticator().logFailure(null, origin, "no_token");
       return false;
     }
     try {
       var _ =
           security
               .authenticator()
-              .authenticate(authorization.substring(BEARER_PREFIX.length()).strip());
+              .authenticateRequest(authorization.substring(BEARER_PREFIX.length()).strip(), origin);
       return true;
     } catch (AuthenticationException _) {
       return false;

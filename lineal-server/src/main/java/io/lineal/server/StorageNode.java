@@ -122,9 +122,11 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void startComponents() throws IOException {
-    NodeSecurity security = resources.add(new SecurityLoader()).loadSecurity(config, self);
+    SecurityLoader loader = resources.add(new SecurityLoader());
+    NodeSecurity security = loader.loadSecurity(config, self);
     NodeTls tls = security == null ? null : security.tls();
     DataDirectory directory = resources.add(DataDirectory.open(config, self));
+    loader.startAuditLog(config, self);
     StoreEngine stores =
         resources.add(
             new StoreEngine(

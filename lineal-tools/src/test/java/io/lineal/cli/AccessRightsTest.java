@@ -316,10 +316,11 @@ final class AccessRightsTest {
     secured.runCommand("set", "moved", "name=Ada").assertSuccess();
     secured.runCommand("move", "moved", "us-east").assertSuccess();
     assertStatus(200, secured.readAdminToken(), "POST /v1/move/moved?site=us-west", "");
-    assertThat(secured.readLog(secured.getNode()))
-        .contains(
-            "identity=admin operation=MOVE key=moved master_site=1 allowed=true",
-            "identity=admin operation=MOVE key=moved master_site=0 allowed=true")
+    for (String detail : List.of("'master_site=1'", "'master_site=0'")) {
+      secured.waitForAuditLine(
+          "'action':'move','allowed':true,'identity':'admin'", "'key':'moved'", detail);
+    }
+    assertThat(secured.readLog(secured.getNode()) + secured.readAuditLogs())
         .doesNotContain(reader, SECRET);
     SecurityDirectory directory = secured.getSecurityDirectory();
     assertThat(Files.readString(directory.root().resolve("audit.log")))
@@ -337,8 +338,7 @@ final class AccessRightsTest {
           .hasMessageContaining("lacks the read right");
     }
 
-    assertThat(secured.readLog(secured.getNode()))
-        .contains("identity=writer operation=BACKUP allowed=false");
+    secured.waitForAuditLine("'action':'backup','allowed':false,'identity':'writer'");
   }
 
   @Test
@@ -348,8 +348,7 @@ final class AccessRightsTest {
           .hasMessageContaining("lacks the admin right");
     }
 
-    assertThat(secured.readLog(secured.getNode()))
-        .contains("identity=writer operation=RESTORE allowed=false");
+    secured.waitForAuditLine("'action':'restore','allowed':false,'identity':'writer'");
   }
 
   @Test

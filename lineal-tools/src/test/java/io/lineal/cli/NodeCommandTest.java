@@ -1,17 +1,14 @@
 package io.lineal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -81,14 +78,8 @@ final class NodeCommandTest {
     secured
         .runCommand("node", "drain", "us-west-storage-1", "--token-file", tokenFile)
         .assertFailure(1, "lacks the admin right");
-    List<StorageNodeConfig> nodes = secured.getSite().storageNodes();
-    await()
-        .atMost(SecuredCluster.TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThat(secured.readLog(nodes.get(0)) + secured.readLog(nodes.get(1)))
-                    .contains(
-                        "identity=writer command=drain-storage-node+us-west-storage-1 allowed=false",
-                        "identity=admin command=drain-queue-node+"));
+    secured.waitForAuditLine(
+        "'allowed':false,'identity':'writer'", "'drain-storage-node us-west-storage-1'");
+    secured.waitForAuditLine("'allowed':true,'identity':'admin'", "'drain-queue-node ");
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.ClientBuilder;
@@ -15,10 +16,12 @@ import io.lineal.security.CertificateAuthority;
 import io.lineal.security.Credential;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.SecurityDirectory;
+import io.lineal.security.audit.FileAuditLog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -88,6 +91,34 @@ final class SecuredCluster implements AutoCloseable {
 
   String readLog(NodeConfig node) throws IOException {
     return Files.readString(cluster.getLogFile(node.name()));
+  }
+
+  /** Returns the audit lines of all nodes, which may end with a partial line. */
+  String readAuditLogs() throws IOException {
+    StringBuilder lines = new StringBuilder();
+    for (NodeConfig node : cluster.getConfig().getNodes()) {
+      Path directory = node.dataDirectory().resolve(FileAuditLog.DIRECTORY_NAME);
+      if (Files.exists(directory)) {
+        try (Stream<Path> files = Files.list(directory)) {
+          for (Path file : files.sorted().toList()) {
+            lines.append(Files.readString(file));
+          }
+        }
+      }
+    }
+    return lines.toString();
+  }
+
+  /** Waits for an audit line with {@code members}, which are JSON with single quotes. */
+  void waitForAuditLine(String... members) {
+    List<String> expected = Stream.of(members).map(member -> member.replace('\'', '"')).toList();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(readAuditLogs().lines())
+                    .as("a line with %s", expected)
+                    .anyMatch(line -> expected.stream().allMatch(line::contains)));
   }
 
   ClientBuilder createBuilder(String token) {

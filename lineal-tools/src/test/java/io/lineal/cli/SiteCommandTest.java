@@ -64,11 +64,7 @@ class SiteCommandTest extends SiteLossFixture {
     Path tokenFile = cluster.getDirectory().resolve("writer.token");
     Files.writeString(tokenFile, secured.addIdentity("writer", "--rights", "read,write"));
     runAtWest("drain", "--token-file", tokenFile).assertFailure(1, "lacks the admin right");
-    awaitIgnoringRefusals()
-        .untilAsserted(
-            () ->
-                assertThat(secured.readLog(secured.getNode()))
-                    .contains("identity=writer command=drain-site allowed=false"));
+    secured.waitForAuditLine("'allowed':false,'identity':'writer'", "'drain-site'");
   }
 
   private void checkDrain(LinealClient east) throws IOException {

@@ -98,7 +98,7 @@ record DiagnosisEndpoints(NodeContext node, ClusterMonitor monitor, ActivityHist
 
   /** The right is that of a scan, which lists the same keys. */
   private KeyFilter authorizeKeys(ApiRequest request) {
-    request.caller().policy().checkRight(Right.READ);
+    request.caller().policy().checkKeyListing();
     return new KeyFilter(
         request.caller().policy(),
         key -> node.client().getAsync(key, ReadOptions.ANY).thenApply(VersionedRecord::isPresent));

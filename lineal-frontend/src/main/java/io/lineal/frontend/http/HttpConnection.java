@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
+import io.lineal.security.Authenticator;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
+import io.lineal.security.audit.Origin;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -22,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param security null if the cluster has none
  */
 record HttpConnection(
-    Channel channel, Executor worker, @Nullable NodeSecurity security, ConnectionGuard guard) {
+    Channel channel,
+    Origin origin,
+    Executor worker,
+    @Nullable NodeSecurity security,
+    ConnectionGuard guard) {
   /**
    * Adds {@code WWW-Authenticate} to a 401. Basic makes a browser ask for the status page's token.
    * A script whose token was refused does not get it, because the dialog would hold the 401 back
@@ -55,18 +61,22 @@ record HttpConnection(
     if (security == null) {
       return AccessPolicy.UNRESTRICTED;
     }
+    Authenticator authenticator = security.authenticator();
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
-    if (authorization != null) {
-      return security.authenticator().authenticate(parseToken(authorization)).getPolicy();
+    String token = authorization == null ? null : parseToken(authorization);
+    if (token != null) {
+      return authenticator.authenticateRequest(token, origin);
     }
-    if (NodeTls.isNode(channel)) {
-      return AccessPolicy.UNRESTRICTED;
+    String nodeName = authorization == null ? NodeTls.findNodeName(channel) : null;
+    if (nodeName != null) {
+      return authenticator.createNodePolicy(nodeName, origin);
     }
-    throw createSyntaxFailure();
+    throw authenticator.refuseMissingToken(
+        origin, "expected the header Authorization: Bearer TOKEN");
   }
 
-  /** With Basic, the password is the token, and the user name is ignored. */
-  private static String parseToken(String authorization) {
+  /** Returns null for a malformed header. With Basic, the password is the token. */
+  private static @Nullable String parseToken(String authorization) {
     String[] parts = authorization.split(" +", 2);
     if (parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")) {
       return parts[1];
@@ -76,13 +86,9 @@ record HttpConnection(
         String credentials = new String(Base64.getDecoder().decode(parts[1]), UTF_8);
         return credentials.substring(credentials.indexOf(':') + 1);
       } catch (IllegalArgumentException _) {
-        throw createSyntaxFailure();
+        return null;
       }
     }
-    throw createSyntaxFailure();
-  }
-
-  private static AuthenticationException createSyntaxFailure() {
-    return new AuthenticationException("expected the header Authorization: Bearer TOKEN");
+    return null;
   }
 }

@@ -10,6 +10,7 @@ import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.net.RemoteInputNotifier;
 import io.lineal.security.NodeSecurity;
+import io.lineal.security.audit.Origin;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,12 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpHandler(
             guard,
             dispatcher,
-            new HttpConnection(pipeline.channel(), pipeline.channel().eventLoop(), security, guard),
+            new HttpConnection(
+                pipeline.channel(),
+                Origin.of("http", pipeline.channel().remoteAddress()),
+                pipeline.channel().eventLoop(),
+                security,
+                guard),
             shards,
             () -> draining));
   }

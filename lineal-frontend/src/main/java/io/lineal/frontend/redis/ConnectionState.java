@@ -5,6 +5,7 @@ import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Authenticator;
 import io.lineal.security.Principal;
+import io.lineal.security.audit.Origin;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +25,10 @@ final class ConnectionState {
   /** The user name that clients send when they were given only a password. */
   static final String DEFAULT_USER = "default";
 
-  private static final Principal UNAUTHENTICATED =
-      () -> {
-        throw new AuthenticationException("Authentication required; send AUTH with a token");
-      };
-
   private final long id;
   private final boolean readsLatest;
   private final @Nullable Authenticator authenticator;
+  private final Origin origin;
   private final Runnable onAuthentication;
   private Principal principal;
   private String name = "";
@@ -50,10 +47,18 @@ final class ConnectionState {
       long id,
       boolean readsLatest,
       @Nullable Authenticator authenticator,
+      Origin origin,
       Runnable onAuthentication) {
     this.onAuthentication = onAuthentication;
     this.authenticator = authenticator;
-    this.principal = authenticator == null ? Principal.UNRESTRICTED : UNAUTHENTICATED;
+    this.origin = origin;
+    this.principal =
+        authenticator == null
+            ? Principal.UNRESTRICTED
+            : () -> {
+              throw authenticator.refuseMissingToken(
+                  origin, "Authentication required; send AUTH with a token");
+            };
     this.id = id;
     this.readsLatest = readsLatest;
   }
@@ -119,8 +124,10 @@ final class ConnectionState {
       throw new IllegalArgumentException("this node has no authentication configured");
     }
     try {
-      Principal candidate = authenticator.authenticate(token);
-      if (!user.equals(DEFAULT_USER) && !user.equalsIgnoreCase(candidate.getPolicy().getName())) {
+      Principal candidate = authenticator.authenticateConnection(token, origin);
+      String identityName = candidate.getPolicy().getName();
+      if (!user.equals(DEFAULT_USER) && !user.equalsIgnoreCase(identityName)) {
+        authenticator.logFailure(identityName, origin, "wrong_user_name");
         return false;
       }
       onAuthentication.run();

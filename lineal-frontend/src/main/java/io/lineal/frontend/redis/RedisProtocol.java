@@ -9,6 +9,7 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.net.RemoteInputNotifier;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.security.Authenticator;
+import io.lineal.security.audit.Origin;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -78,6 +79,7 @@ public final class RedisProtocol implements Listener.Protocol {
             lastConnectionId.incrementAndGet(),
             readsLatest,
             authenticator,
+            Origin.of("redis", pipeline.channel().remoteAddress()),
             guard::recordAuthentication);
     RespDecoder decoder =
         new RespDecoder(

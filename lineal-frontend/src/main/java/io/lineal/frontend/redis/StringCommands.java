@@ -182,7 +182,7 @@ record StringCommands(RecordService records) {
 
   private CompletableFuture<Reply> incrementValue(Invocation call, long amount) {
     Write increment = Write.increment(FIELD_NAME, amount);
-    if (!call.caller().policy().hasExcludedFields()) {
+    if (!call.caller().policy().hasHiddenFields()) {
       return writeIncrement(call, increment.ifNoOtherField());
     }
     // The master's condition would reveal an excluded field, which a read omits.

@@ -51,7 +51,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   /** The master's test for a string would reveal an excluded field, which a read omits. */
   private CompletableFuture<Reply> writeHash(
       Invocation call, Write write, Function<WriteResult, Reply> format) {
-    boolean testsType = records.isCurrentFormat() && !call.caller().policy().hasExcludedFields();
+    boolean testsType = records.isCurrentFormat() && !call.caller().policy().hasHiddenFields();
     return records
         .write(call.caller(), call.getKey(), testsType ? write.ifTypeKept() : write, null)
         .handle(
@@ -130,7 +130,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     FieldsBuilder fields = new FieldsBuilder();
     call.getWordsFrom(2).forEach(fields::remove);
     Write write =
-        call.caller().policy().hasExcludedFields()
+        call.caller().policy().hasHiddenFields()
             ? Write.update(fields.build())
             : Write.updateOrDelete(fields.build());
     return records

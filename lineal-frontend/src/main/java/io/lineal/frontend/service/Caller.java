@@ -24,10 +24,10 @@ public record Caller(
   VersionedRecord admitRecord(VersionedRecord record) {
     byte[] encoding = record.getEncoding();
     results.reserveBytes(encoding.length);
-    return policy.hasExcludedFields()
+    return policy.hasHiddenFields()
         ? new VersionedRecord(
             record.getKey(),
-            policy.removeExcludedFields(encoding, encoding.length),
+            policy.removeHiddenFields(encoding, encoding.length),
             record.getLevel())
         : record;
   }

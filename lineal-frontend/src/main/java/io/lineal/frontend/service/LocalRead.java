@@ -100,7 +100,7 @@ final class LocalRead implements Responder {
 
   @Override
   public Object getClient() {
-    return policy;
+    return policy.getSharedPolicy();
   }
 
   private void readThroughClient() {

@@ -28,8 +28,8 @@ import io.lineal.protocol.Status;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.KeyScope;
 import io.lineal.security.RateMeter;
-import io.lineal.security.Right;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -232,7 +232,7 @@ public final class RecordService {
   }
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {
-    caller.policy().checkRight(Right.READ);
+    caller.policy().checkScan();
     RateMeter meter = caller.policy().getReadMeter();
     if (exceedsRate(caller, meter, DeadlineClock.SYSTEM.getNanos())) {
       return createRateRefusal(meter);
@@ -244,15 +244,21 @@ public final class RecordService {
         node.client()
             .scanAsync(scope.maskPosition(position), limit)
             .thenApply(page -> chargePage(meter, page))
-            .thenApply(
-                page ->
-                    new RecordPage(
-                        page.records().stream()
-                            .filter(record -> scope.contains(record.getKey()))
-                            .map(caller::admitRecord)
-                            .toList(),
-                        page.next() == null ? null : scope.maskPosition(page.next()),
-                        caller.policy().isRestricted())));
+            .thenApply(page -> filterPage(caller, page)));
+  }
+
+  private static RecordPage filterPage(Caller caller, RecordPage page) {
+    KeyScope scope = caller.policy().getKeyScope();
+    List<VersionedRecord> visible =
+        page.records().stream()
+            .filter(record -> scope.contains(record.getKey()))
+            .map(caller::admitRecord)
+            .toList();
+    caller.policy().logScan(visible, VersionedRecord::getKey);
+    return new RecordPage(
+        visible,
+        page.next() == null ? null : scope.maskPosition(page.next()),
+        caller.policy().isRestricted());
   }
 
   private static RecordPage chargePage(RateMeter meter, RecordPage page) {

@@ -9,7 +9,6 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
 import io.lineal.security.AccessPolicy;
-import io.lineal.security.Right;
 import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.replica.DigestComputations;
 import io.lineal.server.replica.ReplicaRunner;
@@ -51,7 +50,11 @@ public record DiagnosisCommands(
 
   /** Returns the result as JSON. Blocks, and refuses with an {@link IllegalArgumentException}. */
   public String runCommand(List<String> words, AccessPolicy policy) {
-    policy.checkRight(Right.READ);
+    if (words.getFirst().startsWith("list-")) {
+      policy.checkKeyListing();
+    } else {
+      policy.checkDigests();
+    }
     int expectedCount = ARGUMENT_COUNTS.getOrDefault(words.getFirst(), 0);
     Limits.checkRange("the argument count", words.size() - 1, expectedCount, expectedCount);
     KeyFilter filter = new KeyFilter(policy, presenceReader);
@@ -66,13 +69,12 @@ public record DiagnosisCommands(
                       parseLimit(words),
                       Units.parseInteger(words.get(2)))
                   .join();
-          case DigestProgress.COMMAND -> continueSlotDigests(words, policy);
+          case DigestProgress.COMMAND -> continueSlotDigests(words);
           default -> reportVerification(words, policy);
         });
   }
 
-  private DigestProgress continueSlotDigests(List<String> words, AccessPolicy policy) {
-    policy.checkDigests();
+  private DigestProgress continueSlotDigests(List<String> words) {
     int partition = parsePartition(words);
     Limits.checkRange("the length of the ID", words.get(2).length(), 1, MAX_DIGEST_ID_LENGTH);
     int maxKeyCount = Units.parseInteger(words.get(4));
@@ -95,7 +97,6 @@ public record DiagnosisCommands(
   }
 
   private Verification reportVerification(List<String> words, AccessPolicy policy) {
-    policy.checkDigests();
     // The node cannot check the result, and a false one would hide replicas that differ.
     policy.checkAdminCommand(words);
     Verification result =

@@ -16,7 +16,6 @@ import io.lineal.security.AccessException;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import io.lineal.security.RateMeter;
-import io.lineal.security.Right;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -39,7 +38,7 @@ final class RecordRequests {
     this.clusterRules = service.getConsistency();
     this.submitter = submitter;
     this.authorizer =
-        principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
+        principal instanceof Principal.Fixed ? null : new RequestAuthorizer(principal);
   }
 
   void handleRead(ReadFrame read, long nowNanos, Responder target) {
@@ -82,7 +81,8 @@ final class RecordRequests {
 
   /**
    * Does to {@code read} what {@link #handleRead} does before it submits one, and returns true. If
-   * the read must be refused or its identity is restricted, returns false and changes nothing.
+   * the read must be refused or its identity is restricted or audited, returns false and changes
+   * nothing.
    */
   boolean tryAdmitRead(MutableRead read, ReadFrame.Mode mode, long nowNanos) {
     ConsistencyRules rules = clusterRules;
@@ -105,11 +105,11 @@ final class RecordRequests {
     return true;
   }
 
-  /** Returns the identity's policy, or null unless it may read all fields of all keys. */
+  /** Returns the identity's policy, or null unless its reads need no check. */
   private static @Nullable AccessPolicy findUnrestrictedPolicy(RequestAuthorizer identity) {
     try {
       AccessPolicy policy = identity.principal().getPolicy();
-      return policy.hasRight(Right.READ) && !policy.isRestricted() ? policy : null;
+      return policy.isReadUnchecked() ? policy : null;
     } catch (AccessException _) {
       return null;
     }

@@ -1,10 +1,7 @@
 package io.lineal.server.client;
 
-import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.spi.Responder;
-import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
-import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
@@ -13,8 +10,6 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.KeyScope;
 import io.lineal.security.Principal;
-import io.lineal.security.Right;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,93 +17,62 @@ import java.util.function.Consumer;
  * io.lineal.security.AccessException}.
  */
 record RequestAuthorizer(Principal principal) {
-  /**
-   * Returns what passes a reply to {@code target} without the fields that {@code policy} excludes.
-   */
+  /** Returns what passes a reply to {@code target} without the fields that {@code policy} hides. */
   static Responder filterReply(AccessPolicy policy, Responder target) {
-    if (!policy.hasExcludedFields()) {
+    if (!policy.hasHiddenFields()) {
       return target;
     }
     return (requestId, status, affectedCount, record, recordLength) -> {
-      byte[] visible = policy.removeExcludedFields(record, recordLength);
+      byte[] visible = policy.removeHiddenFields(record, recordLength);
       target.respond(requestId, status, affectedCount, visible, visible.length);
     };
   }
 
   /** Checks a scan, and returns what filters its reply as {@link #filterReply} does. */
   Consumer<Frame> authorizeScan(ScanFrame scan, Consumer<Frame> target) {
-    AccessPolicy policy = getReadPolicy();
+    AccessPolicy policy = principal.getPolicy();
     if (scan.digestsOnly()) {
       policy.checkDigests();
+      return frame -> {
+        if (frame instanceof ScanPageFrame reply) {
+          policy.logDigests(reply.page());
+        }
+        target.accept(frame);
+      };
     }
-    if (!policy.isRestricted()) {
-      return target;
-    }
+    policy.checkScan();
     return frame ->
         target.accept(
             frame instanceof ScanPageFrame reply
-                ? new ScanPageFrame(reply.requestId(), filterPage(reply.page(), policy), true)
+                ? new ScanPageFrame(
+                    reply.requestId(), policy.filterScan(reply.page()), policy.isRestricted())
                 : frame);
   }
 
   /** Like {@link #authorizeScan}, for a pull. */
   Consumer<Frame> authorizePull(PullRequest pull, int partitionCount, Consumer<Frame> target) {
+    AccessPolicy policy = principal.getPolicy();
     if (pull.forBackup()) {
-      principal.getPolicy().checkBackup();
+      policy.checkBackup();
+      return frame -> {
+        if (frame instanceof ChangePageFrame reply) {
+          policy.logBackup(reply.page());
+        }
+        target.accept(frame);
+      };
     }
-    AccessPolicy policy = getReadPolicy();
-    if (!policy.isRestricted()) {
-      return target;
-    }
+    policy.checkFeed();
     return frame ->
         target.accept(
             frame instanceof ChangePageFrame reply
                 ? new ChangePageFrame(
                     reply.requestId(),
-                    filterPage(reply.page(), pull.partition(), partitionCount, policy))
+                    policy.filterChanges(reply.page(), pull.partition(), partitionCount))
                 : frame);
   }
 
   /** See {@link KeyScope#maskPosition}. */
   ScanPosition maskPosition(ScanPosition position) {
     return principal.getPolicy().getKeyScope().maskPosition(position);
-  }
-
-  private AccessPolicy getReadPolicy() {
-    AccessPolicy policy = principal.getPolicy();
-    policy.checkRight(Right.READ);
-    return policy;
-  }
-
-  private static ChangePage filterPage(
-      ChangePage page, int partition, int partitionCount, AccessPolicy policy) {
-    KeyScope scope = policy.getKeyScope();
-    FeedCursor position = FeedCursor.parse(page.position(), partition, partitionCount);
-    return page.withPosition(position.mapScanPosition(scope::maskPosition).encode())
-        .withEntries(
-            page.entries().stream()
-                .filter(entry -> scope.contains(entry.key()))
-                .map(
-                    entry ->
-                        new ChangePage.Entry(
-                            entry.kind(),
-                            entry.key(),
-                            entry.timeMillis(),
-                            policy.removeExcludedFields(entry.record(), entry.record().length)))
-                .toList());
-  }
-
-  private static ScanPage filterPage(ScanPage page, AccessPolicy policy) {
-    KeyScope scope = policy.getKeyScope();
-    List<ScanPage.Entry> entries =
-        page.entries().stream()
-            .filter(entry -> scope.contains(entry.key()))
-            .map(
-                entry ->
-                    new ScanPage.Entry(
-                        entry.key(),
-                        policy.removeExcludedFields(entry.record(), entry.record().length)))
-            .toList();
-    return new ScanPage(entries, page.next() == null ? null : scope.maskPosition(page.next()));
   }
 }

@@ -1,0 +1,29 @@
+package io.lineal.security.audit;
+
+import io.lineal.protocol.Key;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Computes what stands for a key in the audit log of an encrypted cluster. Not thread-safe. */
+public final class KeyDigester {
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int DIGEST_BYTES = 16;
+
+  private final Mac mac;
+
+  public KeyDigester(byte[] secret) {
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(secret, ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Returns the first 128 bits of HMAC-SHA-256, in hexadecimal. */
+  public String computeDigest(Key key) {
+    return HexFormat.of().formatHex(mac.doFinal(key.getBytes()), 0, DIGEST_BYTES);
+  }
+}
