@@ -41,6 +41,7 @@
     <module>lineal-peers</module>
     <module>lineal-ycsb</module>
     <module>lineal-fuzz</module>
+    <module>lineal-sdk-test</module>
   </modules>
 
   <properties>

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,10 +34,16 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
   private static final Duration MAX_SITE_DELAY = Duration.ofMinutes(1);
   private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
 
+  // The file types in st_mode; see inode(7).
+  private static final int FILE_TYPE_MASK = 0xf000;
+  private static final Set<Integer> PIPE_TYPES = Set.of(0x1000, 0xc000);
+
   @Option(
       names = "--position-file",
       paramLabel = "FILE",
-      description = "Resume from FILE if it exists, and save the position there every second.")
+      description =
+          "Resume from FILE if it exists, and save the position there every second. Into a pipe,"
+              + " print the position instead, for the reader to save.")
   private @Nullable Path positionFile;
 
   @Option(
@@ -73,7 +80,15 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
 
   private int printEvents(LinealClient client) throws IOException, InterruptedException {
     ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
-    savePosition(feed);
+    savedPosition = feed.getPosition().encode();
+    if (positionFile != null && !Files.exists(positionFile)) {
+      DurableFiles.writeString(positionFile, savedPosition + "\n");
+    }
+    if (positionFile != null && isOutputPipe()) {
+      printMessage(
+          "The output is a pipe: to advance, its reader must save the position of a 'position' line to "
+              + positionFile);
+    }
     endPartialLine();
     EventPrinter printer = new EventPrinter(output, client::getSiteNames);
     while (!untilCurrent) {
@@ -83,7 +98,7 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
     for (ChangeBatch batch = bounded.nextBatch(); batch != null; batch = bounded.nextBatch()) {
       printBatch(batch, printer, feed);
     }
-    savePosition(feed);
+    savePosition(feed, printer);
     List<String> missingSites =
         bounded.listMissingSites().stream().map(client::getSiteName).toList();
     if (!missingSites.isEmpty()) {
@@ -98,7 +113,7 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
       throws IOException {
     printer.printBatch(batch);
     if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
-      savePosition(feed);
+      savePosition(feed, printer);
     }
   }
 
@@ -128,16 +143,27 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
     }
   }
 
-  private void savePosition(ChangeFeed feed) throws IOException {
+  private static boolean isOutputPipe() throws IOException {
+    int mode = (Integer) Files.getAttribute(STANDARD_OUTPUT, "unix:mode");
+    return PIPE_TYPES.contains(mode & FILE_TYPE_MASK);
+  }
+
+  private void savePosition(ChangeFeed feed, EventPrinter printer) throws IOException {
     savedNanos = System.nanoTime();
     String position = feed.getPosition().encode();
-    if (positionFile != null && !position.equals(savedPosition)) {
-      // A power loss must not leave the position ahead of the events. A pipe cannot be synced.
+    if (positionFile == null || position.equals(savedPosition)) {
+      return;
+    }
+    if (isOutputPipe()) {
+      // Only the reader knows which of the lines in the pipe and in its buffers it has processed.
+      printer.printPosition(position);
+    } else {
+      // A power loss must not leave the position ahead of the events.
       if (Files.isRegularFile(STANDARD_OUTPUT)) {
         output.getFD().sync();
       }
       DurableFiles.writeString(positionFile, position + "\n");
-      savedPosition = position;
     }
+    savedPosition = position;
   }
 }

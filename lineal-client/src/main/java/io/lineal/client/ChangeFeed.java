@@ -34,10 +34,13 @@ import java.util.function.Function;
  * }</pre>
  */
 public final class ChangeFeed {
+  /** The time between two pulls of an idle partition. */
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   /** Bounds the memory, because a page has up to about 5 MiB. */
   private static final int MAX_OUTSTANDING_PULLS = 16;
 
-  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long POLL_INTERVAL_NANOS = POLL_INTERVAL.toNanos();
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
   private final Function<PullRequest, CompletableFuture<ChangePage>> source;
@@ -95,9 +98,7 @@ public final class ChangeFeed {
    * @throws IllegalArgumentException if the position has another partition count than the cluster
    */
   public static ChangeFeed open(LinealClient client, FeedPosition position) {
-    if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
-      throw new IllegalArgumentException("the feed position was issued by another cluster");
-    }
+    position.checkPartitionCount(client.getAdmin().getPartitionCount());
     return new ChangeFeed(
         client.getAdmin()::pullChangesAsync, position, Start.SNAPSHOT, /* forBackup= */ false);
   }

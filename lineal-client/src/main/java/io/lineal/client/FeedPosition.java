@@ -4,6 +4,7 @@ import io.lineal.protocol.Bytes;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +17,8 @@ public final class FeedPosition {
 
   private final List<byte[]> partitions;
 
-  FeedPosition(List<byte[]> partitions) {
+  /** Takes each partition's {@link io.lineal.protocol.ChangePage#position}, or an empty array. */
+  public FeedPosition(List<byte[]> partitions) {
     this.partitions = List.copyOf(partitions);
   }
 
@@ -31,13 +33,17 @@ public final class FeedPosition {
   }
 
   /**
-   * Parses the result of {@link #encode}.
+   * Parses the result of {@link #encode}, or the positions of consumers that have divided the
+   * partitions among them, separated by commas.
    *
    * @throws IllegalArgumentException if {@code text} is corrupt or has an unsupported format
    */
   public static FeedPosition parse(String text) {
     try {
-      return decodeBytes(Base64.getUrlDecoder().decode(text.strip()));
+      return Arrays.stream(text.split(",", -1))
+          .map(part -> decodeBytes(Base64.getUrlDecoder().decode(part.strip())))
+          .reduce(FeedPosition::merge)
+          .orElseThrow();
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("invalid feed position: " + e.getMessage(), e);
     } catch (BufferUnderflowException e) {
@@ -67,8 +73,30 @@ public final class FeedPosition {
         .orElse(0);
   }
 
-  List<byte[]> getPartitions() {
+  /** Returns each partition's position. The caller must not change the arrays. */
+  public List<byte[]> getPartitions() {
     return partitions;
+  }
+
+  /** Returns this, or throws {@link IllegalArgumentException} at another partition count. */
+  public FeedPosition checkPartitionCount(int partitionCount) {
+    if (partitions.size() != partitionCount) {
+      throw new IllegalArgumentException("the feed position was issued by another cluster");
+    }
+    return this;
+  }
+
+  private FeedPosition merge(FeedPosition other) {
+    List<byte[]> merged = new ArrayList<>(other.checkPartitionCount(partitions.size()).partitions);
+    for (int partition = 0; partition < merged.size(); partition++) {
+      byte[] position = partitions.get(partition);
+      if (merged.get(partition).length == 0) {
+        merged.set(partition, position);
+      } else if (position.length > 0 && !Arrays.equals(position, merged.get(partition))) {
+        throw new IllegalArgumentException("two of its parts cover partition " + partition);
+      }
+    }
+    return new FeedPosition(merged);
   }
 
   private static FeedPosition decodeBytes(byte[] bytes) {

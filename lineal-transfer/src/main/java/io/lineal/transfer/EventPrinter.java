@@ -37,6 +37,14 @@ public final class EventPrinter {
     output.flush();
   }
 
+  /** Prints the encoded position after the batches so far. */
+  public void printPosition(String position) throws IOException {
+    Map<String, Object> json = createObject("position");
+    json.put("position", position);
+    printLine(json);
+    output.flush();
+  }
+
   private Map<String, Object> convertEvent(ChangeEvent event) {
     // The entry has the removed names too, which the encoding must also represent.
     RowEncoding encoding =

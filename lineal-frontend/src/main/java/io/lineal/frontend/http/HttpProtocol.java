@@ -36,6 +36,7 @@ public final class HttpProtocol implements Listener.Protocol {
     dispatcher = new EndpointDispatcher(node);
     new RecordEndpoints(node, records).addRoutes(dispatcher);
     new BatchEndpoints(node, records).addRoutes(dispatcher);
+    new FeedEndpoint(node).addRoutes(dispatcher);
     new MonitoringEndpoints(node, metrics, monitor).addRoutes(dispatcher);
     new DiagnosisEndpoints(node, monitor, history).addRoutes(dispatcher);
   }

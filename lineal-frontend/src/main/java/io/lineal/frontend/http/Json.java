@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** Streams JSON objects to and from byte arrays. */
@@ -48,6 +50,42 @@ final class Json {
     try (JsonGenerator generator = MAPPER.createGenerator(output)) {
       generator.writeStartObject();
       members.writeTo(generator);
+      generator.writeEndObject();
+      generator.writeRaw('\n');
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return output.toByteArray();
+  }
+
+  /**
+   * Returns the values that {@code values} writes as the elements of an array, without brackets.
+   */
+  static byte[] writeElements(Members values) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = MAPPER.createGenerator(output)) {
+      values.writeTo(generator.setRootValueSeparator(new SerializedString(",")));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return output.toByteArray();
+  }
+
+  /** Returns an object with {@code members}, and an array of results of {@link #writeElements}. */
+  static byte[] writeObjectWithArray(String arrayName, List<byte[]> elements, Members members) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = MAPPER.createGenerator(output)) {
+      generator.writeStartObject();
+      members.writeTo(generator);
+      generator.writeArrayFieldStart(arrayName);
+      generator.flush();
+      for (int index = 0; index < elements.size(); index++) {
+        if (index > 0) {
+          output.write(',');
+        }
+        output.write(elements.get(index));
+      }
+      generator.writeEndArray();
       generator.writeEndObject();
       generator.writeRaw('\n');
     } catch (IOException exception) {

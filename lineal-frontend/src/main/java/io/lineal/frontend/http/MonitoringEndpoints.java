@@ -12,9 +12,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
+import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -42,6 +44,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
             Map.entry("/health/ready", request -> checkReadiness(request, 1)),
             Map.entry("/metrics", this::scrapeMetrics),
             Map.entry("/v1/status", this::getNodeStatus),
+            Map.entry("/v1/nodes", _ -> completedFuture(listNodes())),
             Map.entry("/v1/cluster", this::getClusterStatus),
             Map.entry("/v1/locate/" + EndpointDispatcher.KEY, this::locateKey),
             Map.entry("/v1/replica/" + EndpointDispatcher.KEY, this::getReplicaVersion),
@@ -93,6 +96,26 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
         .getAdmin()
         .getNodeStatusAsync(node.self().id())
         .thenApply(json -> Response.of(OK, APPLICATION_JSON, json.getBytes(UTF_8)));
+  }
+
+  /** Lists the storage nodes of this site, for clients that fail over among them. */
+  private Response listNodes() {
+    int site = node.self().site();
+    return Response.ofJson(
+        generator -> {
+          generator.writeStringField("site", node.getSiteName(site));
+          generator.writeNumberField("partition_count", node.config().partitionCount());
+          generator.writeBooleanField(
+              "finalized", node.view().getFormatLevel() == FormatLevel.CURRENT);
+          generator.writeArrayFieldStart("nodes");
+          for (StorageNodeConfig member : node.view().getPlacement().getSite(site).nodes()) {
+            generator.writeStartObject();
+            generator.writeStringField("name", member.name());
+            generator.writeStringField("address", member.getHttpAddress().toString());
+            generator.writeEndObject();
+          }
+          generator.writeEndArray();
+        });
   }
 
   private CompletableFuture<Response> getClusterStatus(ApiRequest request) {

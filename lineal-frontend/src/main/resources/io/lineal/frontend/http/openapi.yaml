@@ -197,6 +197,69 @@ paths:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   next_cursor: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/feed:
+    post:
+      operationId: readFeed
+      summary: Read the changes after a position
+      parameters:
+        - name: start
+          in: query
+          description: Where a consumer without a position starts.
+          schema: {type: string, enum: [snapshot, current], default: snapshot}
+        - name: part
+          in: query
+          description: I/N selects the I-th of N equal ranges of the partitions.
+          schema: {type: string, pattern: "^[0-9]+/[0-9]+$", default: 1/1}
+        - name: wait_ms
+          in: query
+          description: How long to wait for a change.
+          schema: {type: integer, minimum: 0, maximum: 2000, default: 0}
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                position: {type: [string, "null"]}
+              additionalProperties: false
+      responses:
+        "200":
+          description: The next events, and the position after them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, current, unavailable_partitions, events]
+                properties:
+                  position: {type: string}
+                  current: {type: boolean, description: The position covers all that this site has applied.}
+                  watermark: {type: string, format: date-time}
+                  unavailable_partitions: {type: array, items: {type: integer}}
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the storage nodes of this site
+      responses:
+        "200":
+          description: The members, whether they are up or not.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  site: {type: string}
+                  partition_count: {type: integer}
+                  finalized: {type: boolean, description: False while nodes may run the previous release.}
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        address: {type: string, description: The host and port of its HTTP API.}
   /v1/locate/{key}:
     get:
       operationId: locateRecord
@@ -422,6 +485,17 @@ components:
         fields: {$ref: "#/components/schemas/Fields"}
         value: {type: integer, format: int64, description: The result of an increment.}
         changed: {type: boolean, description: Whether a set-if-absent has set its field.}
+    Event:
+      type: object
+      required: [type]
+      description: Every type but skip also has the members of a Record.
+      properties:
+        type: {type: string, enum: [replace, update, delete, skip]}
+        partition: {type: integer, description: That of a skip.}
+        removed: {type: array, items: {type: string}, description: The fields that an update removed.}
+        encoding: {const: base64, description: Present if the field names and values are base64.}
+        time: {type: string, format: date-time}
+        snapshot: {type: boolean}
     FailedRead:
       type: object
       required: [error]
