@@ -12,26 +12,25 @@ import java.util.function.LongSupplier;
  * refuses calls while that is too long. Such a refusal costs the server nothing, so no retry adds
  * to its load (journal/admission.md).
  *
- * <p>The server reads in order, so a pong shows that it has read every earlier request. A burst is
- * admitted whole. Only after a first refusal is the queue kept short.
+ * <p>The server reads in order, so a pong shows that it has read every earlier request. A burst or
+ * a pause only delays calls, up to half of their timeout. The queue is kept short only while the
+ * {@link OverloadDetector} finds an overload.
  */
 final class QueueThrottle {
-  /** A sustained backlog may use this fraction of a timeout, before the first refusal. */
-  private static final int TIMEOUT_PER_BACKLOG = 8;
+  /** Without an overload, only a delay beyond this fraction of a call's timeout refuses it. */
+  private static final int TIMEOUT_PER_BURST_DELAY = 2;
 
-  /** The same for the delay that is predicted from the server's rate. */
-  private static final int TIMEOUT_PER_BURST_DELAY = 4;
+  /** A standing queue starts an overload once it uses this fraction of a timeout. */
+  private static final int TIMEOUT_PER_STANDING_DELAY = 8;
 
-  /** Afterwards, refusals begin at this fraction, and are certain at twice the delay. */
+  /** In an overload, refusals begin at this fraction, and are certain at twice the delay. */
   private static final int TIMEOUT_PER_TARGET_DELAY = 100;
 
   /** One pause of either process can look like a shorter backlog. */
   private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(150);
 
-  private static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(10);
-
-  /** An overload ends after this time without a queue of {@link #MIN_TARGET_NANOS}. */
-  private static final long OVERLOAD_HOLD_NANOS = MILLISECONDS.toNanos(500);
+  /** In an overload, the prediction is updated after requests that take this long. */
+  private static final long PREDICTION_STEP_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long OVERLOAD_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   private static final long RATE_HORIZON_NANOS = MILLISECONDS.toNanos(200);
@@ -40,18 +39,18 @@ final class QueueThrottle {
   /** Keeps the server busy, and so the rate measurable, however low that is. */
   private static final int MIN_UNREAD_COUNT = 8;
 
-  /** {@code requestCount} requests were sent before it. */
-  private record Ping(long sentNanos, long requestCount, boolean isProbe) {}
+  /** {@code requestCount} requests were sent before it, and {@code unreadCount} not yet read. */
+  private record Ping(long sentNanos, long requestCount, long unreadCount, boolean isProbe) {}
 
   private final LongSupplier clock;
   private final Deque<Ping> pings = new ArrayDeque<>();
+  private final OverloadDetector detector = new OverloadDetector();
   private long sentCount;
   private long readCount;
   private long pingedCount;
   private long pingNanos;
   private long pongNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
-  private long queueNanos;
 
   /** The pauses of the server since the last pong, which say nothing about its rate. */
   private long silentNanos;
@@ -61,9 +60,11 @@ final class QueueThrottle {
 
   private double servedCount;
 
-  // Any thread reads these.
+  /** A lower bound on that time while replies arrive, but the next pong is late. Otherwise 0. */
+  private double minRequestNanos;
+
+  // Any thread reads this.
   private volatile long predictedDelayNanos;
-  private volatile boolean overloaded;
 
   QueueThrottle(LongSupplier clock) {
     this.clock = clock;
@@ -78,15 +79,16 @@ final class QueueThrottle {
     silentNanos = 0;
     busyNanos = 0;
     servedCount = 0;
+    minRequestNanos = 0;
     predictedDelayNanos = 0;
-    overloaded = false;
+    detector.reset();
   }
 
   void countRequest() {
     sentCount++;
     // A prediction after each request would favour those that come first in every batch.
-    if (overloaded
-        && (double) (sentCount - pingedCount) * busyNanos > MIN_TARGET_NANOS * servedCount) {
+    if (detector.isOverloaded()
+        && (double) (sentCount - pingedCount) * busyNanos > PREDICTION_STEP_NANOS * servedCount) {
       predictDelay();
     }
   }
@@ -94,14 +96,14 @@ final class QueueThrottle {
   /** Returns true if a ping should follow the requests so far. */
   boolean needsPing() {
     return sentCount - pingedCount >= REQUESTS_PER_PING
-        || (overloaded
+        || (detector.isOverloaded()
             && sentCount > pingedCount
             && clock.getAsLong() - pingNanos >= OVERLOAD_PING_INTERVAL_NANOS);
   }
 
   /** {@code isProbe} is returned by the matching {@link #recordPong}. */
   void recordPing(long nowNanos, boolean isProbe) {
-    pings.add(new Ping(nowNanos, sentCount, isProbe));
+    pings.add(new Ping(nowNanos, sentCount, sentCount - readCount, isProbe));
     pingedCount = sentCount;
     pingNanos = nowNanos;
     predictDelay();
@@ -113,44 +115,46 @@ final class QueueThrottle {
       return false;
     }
     long roundTripNanos = nowNanos - ping.sentNanos();
-    long elapsedNanos =
-        busyNanos == 0 ? roundTripNanos : Math.min(roundTripNanos, nowNanos - pongNanos);
-    long gapNanos = Math.max(elapsedNanos - silentNanos, 0);
+    long gapNanos = computeGapNanos(ping, nowNanos);
     silentNanos = 0;
-    double weight = (double) RATE_HORIZON_NANOS / (double) (RATE_HORIZON_NANOS + gapNanos);
+    double weight = computeWeight(gapNanos);
     busyNanos = busyNanos * weight + (double) gapNanos;
     servedCount = servedCount * weight + (double) (ping.requestCount() - readCount);
     readCount = ping.requestCount();
     pongNanos = nowNanos;
+    minRequestNanos = 0;
+    boolean hadQueue = ping.unreadCount() > MIN_UNREAD_COUNT;
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-    if (roundTripNanos - minRoundTripNanos >= MIN_TARGET_NANOS) {
-      queueNanos = nowNanos;
-    }
+    detector.recordPong(roundTripNanos - minRoundTripNanos, hadQueue);
     predictDelay();
     return ping.isProbe();
   }
 
   /**
-   * Ends an overload whose queue has gone, or whose server is silent.
+   * Runs at each check of the connection.
    *
    * @param received true if any bytes have arrived since the last check
    */
   void checkOverload(long nowNanos, boolean received) {
     Ping oldest = pings.peek();
-    if (oldest != null && !received) {
+    boolean isSilent = oldest != null && !received;
+    if (isSilent) {
       silentNanos += MILLISECONDS.toNanos(Connection.CHECK_INTERVAL_MILLIS);
-    } else if (oldest != null
-        && nowNanos - oldest.sentNanos() - minRoundTripNanos >= MIN_TARGET_NANOS) {
-      queueNanos = nowNanos;
     }
-    if (overloaded && nowNanos - queueNanos > OVERLOAD_HOLD_NANOS) {
-      overloaded = false;
+    long gapNanos = oldest == null ? 0 : computeGapNanos(oldest, nowNanos);
+    if (oldest != null && gapNanos >= MIN_BACKLOG_NANOS) {
+      double weight = computeWeight(gapNanos);
+      double count = servedCount * weight + (double) (oldest.requestCount() - readCount);
+      minRequestNanos = (busyNanos * weight + (double) gapNanos) / Math.max(count, 1);
+      predictDelay();
     }
+    long delayNanos = oldest == null ? 0 : nowNanos - oldest.sentNanos() - getBaseNanos();
+    detector.check(delayNanos, isSilent, sentCount);
   }
 
   /** Returns the delay of a new request during an overload, and otherwise 0. For any thread. */
   long getOverloadDelayNanos() {
-    return overloaded ? predictedDelayNanos : 0;
+    return detector.isOverloaded() ? predictedDelayNanos : 0;
   }
 
   /**
@@ -160,27 +164,56 @@ final class QueueThrottle {
    * @param backlogNanos see {@link Connection#getBacklogNanos}
    */
   boolean refusesCall(long backlogNanos, long deadlineNanos) {
-    if (!overloaded && backlogNanos < MIN_BACKLOG_NANOS) {
-      return false;
+    boolean refuses =
+        (detector.isOverloaded() || backlogNanos >= MIN_BACKLOG_NANOS)
+            && isTooLate(backlogNanos, deadlineNanos - clock.getAsLong());
+    if (refuses) {
+      detector.countRefusal();
     }
-    long timeoutNanos = deadlineNanos - clock.getAsLong();
+    return refuses;
+  }
+
+  private boolean isTooLate(long backlogNanos, long timeoutNanos) {
     long delayNanos = predictedDelayNanos;
-    if (backlogNanos >= MIN_BACKLOG_NANOS
-        && (backlogNanos * TIMEOUT_PER_BACKLOG > timeoutNanos
-            || delayNanos > timeoutNanos / TIMEOUT_PER_BURST_DELAY)) {
-      overloaded = true;
-      return true;
+    if (backlogNanos >= MIN_BACKLOG_NANOS) {
+      if (detector.isStanding() && backlogNanos * TIMEOUT_PER_STANDING_DELAY > timeoutNanos) {
+        detector.startOverload();
+        return true;
+      }
+      if (Math.max(backlogNanos, delayNanos) > timeoutNanos / TIMEOUT_PER_BURST_DELAY) {
+        return true;
+      }
     }
-    long targetNanos = Math.max(timeoutNanos / TIMEOUT_PER_TARGET_DELAY, MIN_TARGET_NANOS);
-    return overloaded
+    long targetNanos =
+        Math.max(
+            timeoutNanos / TIMEOUT_PER_TARGET_DELAY,
+            (long) (OverloadDetector.MIN_TARGET_NANOS * detector.getTargetFactor()));
+    return detector.isOverloaded()
         && delayNanos - targetNanos > ThreadLocalRandom.current().nextLong(targetNanos);
+  }
+
+  /**
+   * Returns the time that the server has spent on the requests between the last pong and {@code
+   * ping}.
+   */
+  private long computeGapNanos(Ping ping, long nowNanos) {
+    long ageNanos = nowNanos - ping.sentNanos();
+    long elapsedNanos = busyNanos == 0 ? ageNanos : Math.min(ageNanos, nowNanos - pongNanos);
+    return Math.max(elapsedNanos - silentNanos, 0);
+  }
+
+  private static double computeWeight(long gapNanos) {
+    return (double) RATE_HORIZON_NANOS / (double) (RATE_HORIZON_NANOS + gapNanos);
   }
 
   private void predictDelay() {
     long unreadCount = sentCount - readCount - MIN_UNREAD_COUNT;
+    double requestNanos = Math.max(servedCount < 1 ? 0 : busyNanos / servedCount, minRequestNanos);
     predictedDelayNanos =
-        servedCount < 1 || unreadCount <= 0
-            ? 0
-            : Math.max((long) (unreadCount * busyNanos / servedCount) - minRoundTripNanos, 0);
+        Math.max((long) ((double) Math.max(unreadCount, 0) * requestNanos) - getBaseNanos(), 0);
+  }
+
+  private long getBaseNanos() {
+    return minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
   }
 }

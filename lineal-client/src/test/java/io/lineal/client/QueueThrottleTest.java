@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,8 @@ class QueueThrottleTest {
   private final QueueThrottle throttle = new QueueThrottle(() -> nowNanos);
   private final Deque<Item> socket = new ArrayDeque<>();
   private final List<Long> delays = new ArrayList<>();
+  private Random random = new Random(0);
+  private long networkDelayNanos;
   private int probeCount;
   private int refusedCount;
   private int lastRequestCount;
@@ -70,6 +73,35 @@ class QueueThrottleTest {
     assertThat(refusedCount).isZero();
   }
 
+  /** A virtual machine on a busy host, which is below its capacity on average. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void jitterCausesNoRefusal(int seed) {
+    random = new Random(seed);
+    assertThat(runWithJitter(120_000, 60, /* maxPauseMillis= */ 600)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void jitterDoesNotProlongAnOverload(int addedDelayMillis) {
+    run(5000, 300, CAPACITY);
+    networkDelayNanos = addedDelayMillis * MILLISECOND;
+    runWithJitter(2000, 60, /* maxPauseMillis= */ 100);
+    assertThat(runWithJitter(20_000, 60, /* maxPauseMillis= */ 100)).isZero();
+  }
+
+  /** Returns the refusals. The pauses have a Pareto distribution, and take a sixth of the time. */
+  private int runWithJitter(int millis, int offeredCount, int maxPauseMillis) {
+    int totalCount = 0;
+    for (long endNanos = nowNanos + millis * MILLISECOND; nowNanos < endNanos; ) {
+      run((int) Math.min(2 / (1 - random.nextDouble()), maxPauseMillis), offeredCount, 0);
+      totalCount += refusedCount;
+      run(random.nextInt(20, 120), offeredCount, CAPACITY);
+      totalCount += refusedCount;
+    }
+    return totalCount;
+  }
+
   /** The counts are for each millisecond. */
   private void run(int millis, int offeredCount, int servedCount) {
     delays.clear();
@@ -111,7 +143,10 @@ class QueueThrottleTest {
   }
 
   private void serveRequests(int count) {
-    for (int leftCount = count; leftCount > 0 && !socket.isEmpty(); ) {
+    for (int leftCount = count;
+        leftCount > 0
+            && !socket.isEmpty()
+            && nowNanos - socket.element().sentNanos() >= networkDelayNanos; ) {
       Item item = socket.remove();
       if (item.kind() == Kind.PING) {
         probeCount -= throttle.recordPong(nowNanos) ? 1 : 0;

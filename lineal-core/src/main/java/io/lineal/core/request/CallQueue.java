@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
  * arrival order, and the clients take turns by bytes.
  *
  * <p>A burst or a stall only delays calls. A client is <b>overloading</b> once its calls keep
- * arriving behind a queue that advances too slowly. Its queue is then kept short, and the excess
- * refused (journal/admission.md).
+ * arriving behind a queue that advances, but does not shrink. Its queue is then kept short, and the
+ * excess refused (journal/admission.md).
  */
 final class CallQueue {
   /** Is below the reply timeout of {@link Forwarder}, so a waiting write is not forwarded again. */
@@ -25,6 +25,14 @@ final class CallQueue {
 
   /** An overload has ended after this time without a refusal. */
   static final long OVERLOAD_HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * A client's trend is judged in intervals of this length, or longer if none of its calls left.
+   */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** A stall makes one interval look like an overload, so a trend needs two. */
+  private static final int TREND_INTERVAL_COUNT = 2;
 
   private static final int TURN_BYTES = 16 << 10;
 
@@ -57,6 +65,17 @@ final class CallQueue {
     long refusalNanos;
     boolean overloading;
     boolean inRotation;
+    long intervalNanos;
+    long intervalDirectCount;
+    int intervalWaiterCount;
+    int resumedCount;
+    int refusedCount;
+
+    /** The consecutive intervals in which the queue did not shrink. */
+    int growingIntervalCount;
+
+    /** The consecutive intervals that refused under a tenth of the calls. */
+    int calmIntervalCount;
   }
 
   private final Calls calls;
@@ -67,6 +86,9 @@ final class CallQueue {
   private final Map<Object, Client> clients = new HashMap<>();
   private final ArrayDeque<Client> rotation = new ArrayDeque<>();
   private int waiterCount;
+
+  /** The calls that have found the queue empty, and did not wait. */
+  private long directCount;
 
   /** When the first call left since the queue was last empty. An earlier wait was for a stall. */
   private long advanceNanos;
@@ -93,17 +115,22 @@ final class CallQueue {
   /** Returns true if {@code call} may proceed. Otherwise it is routed again or refused later. */
   boolean admitOrEnqueue(Call call) {
     if ((resuming || waiterCount == 0) && hasCapacity.getAsBoolean()) {
+      directCount += resuming ? 0 : 1;
       return true;
     }
     long nowNanos = calls.readClock();
-    Client client = clients.computeIfAbsent(call.getClient(), _ -> new Client());
+    Client client =
+        clients.computeIfAbsent(call.getClient(), _ -> startInterval(new Client(), nowNanos));
+    updateTrend(client, nowNanos);
     if (hasStandingQueue(client, nowNanos) || client.waitingBytes >= maxClientBytes) {
       client.overloading = true;
+      client.calmIntervalCount = 0;
       client.refusalNanos = nowNanos;
     }
     refuseLateCalls(client, nowNanos);
     calls.suspend(call, cause);
     if (client.waitingBytes >= maxClientBytes) {
+      client.refusedCount++;
       calls.refuseSuspended(call, overloadCause);
       return false;
     }
@@ -195,6 +222,7 @@ final class CallQueue {
       client = rotation.getFirst();
     }
     Call call = removeFirstCall(client);
+    client.resumedCount++;
     client.creditBytes -= call.getMemoryBytes();
     return call;
   }
@@ -206,8 +234,32 @@ final class CallQueue {
     return call;
   }
 
+  /** Jitter alone causes a few refusals, which must not prolong an overload. */
+  private void updateTrend(Client client, long nowNanos) {
+    long passedCount = client.resumedCount + directCount - client.intervalDirectCount;
+    if (nowNanos - client.intervalNanos < INTERVAL_NANOS || passedCount == 0) {
+      return;
+    }
+    boolean isGrowing = waiterCount + client.refusedCount >= client.intervalWaiterCount;
+    client.growingIntervalCount = isGrowing ? client.growingIntervalCount + 1 : 0;
+    client.calmIntervalCount =
+        client.refusedCount * 9L < passedCount ? client.calmIntervalCount + 1 : 0;
+    client.overloading &= client.calmIntervalCount < TREND_INTERVAL_COUNT;
+    startInterval(client, nowNanos);
+  }
+
+  private Client startInterval(Client client, long nowNanos) {
+    client.intervalNanos = nowNanos;
+    client.intervalDirectCount = directCount;
+    client.intervalWaiterCount = waiterCount;
+    client.resumedCount = 0;
+    client.refusedCount = 0;
+    return client;
+  }
+
   private boolean hasStandingQueue(Client client, long nowNanos) {
     return hasAdvanced
+        && client.growingIntervalCount >= TREND_INTERVAL_COUNT
         && !client.waiters.isEmpty()
         && nowNanos - advanceNanos > MAX_BURST_WAIT_NANOS
         && nowNanos - client.waiters.getFirst().startNanos() > MAX_BURST_WAIT_NANOS;
@@ -222,6 +274,7 @@ final class CallQueue {
     boolean overloading = isOverloading(client, nowNanos);
     while (!client.waiters.isEmpty() && isLate(client.waiters.getFirst(), overloading, nowNanos)) {
       client.refusalNanos = nowNanos;
+      client.refusedCount++;
       calls.refuseSuspended(removeFirstCall(client), overloadCause);
     }
   }

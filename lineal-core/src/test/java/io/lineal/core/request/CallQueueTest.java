@@ -64,6 +64,27 @@ class CallQueueTest implements CallQueue.Calls {
   }
 
   @Test
+  void backlogThatShrinksCausesNoRefusal() {
+    run(500, 7, CAPACITY);
+    run(900, 7, 0);
+    run(5000, 7, CAPACITY);
+    assertThat(heavy.refusedCount).isZero();
+  }
+
+  @Test
+  void shortStallsDoNotProlongAnOverload() {
+    run(2000, 30, CAPACITY);
+    int refusedCount = 0;
+    for (int stall = 0; stall < 30; stall++) {
+      run(40, 7, 0);
+      refusedCount += stall < 5 ? 0 : heavy.refusedCount;
+      run(200, 7, CAPACITY);
+      refusedCount += stall < 5 ? 0 : heavy.refusedCount;
+    }
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
   void longStallRefusesWaitingCallsBeforeTheirDeadline() {
     run(1900, 5, 0);
     assertThat(stage).hasSize(FLOOR_COUNT);

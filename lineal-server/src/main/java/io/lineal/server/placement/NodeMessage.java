@@ -53,6 +53,9 @@ public sealed interface NodeMessage {
   /** H7: sent to every other node of the sender's site, but not at the previous format level. */
   record DelayReport(ServiceDelay delay, boolean slow) implements NodeMessage {}
 
+  /** H7: measures the round trip within a site. It is not sent at the previous format level. */
+  record Echo(long sentNanos, boolean isReply) implements NodeMessage {}
+
   default PeerFrame toFrame() {
     try {
       return new PeerFrame(
@@ -104,6 +107,11 @@ public sealed interface NodeMessage {
         ServiceDelay.write(output, report.delay());
         output.writeBoolean(report.slow());
       }
+      case Echo echo -> {
+        output.writeByte(7);
+        output.writeLong(echo.sentNanos());
+        output.writeBoolean(echo.isReply());
+      }
     }
   }
 
@@ -123,6 +131,7 @@ public sealed interface NodeMessage {
       case 4 -> new CommittedPositions(LogPositions.read(input));
       case 5 -> new LogUsages(MetadataEncoding.readList(input, LogUsage::read));
       case 6 -> new DelayReport(ServiceDelay.read(input), input.readBoolean());
+      case 7 -> new Echo(input.readLong(), input.readBoolean());
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

@@ -190,6 +190,7 @@ public final class PlacementService {
     switch (decodeMessage(node, bytes)) {
       case NodeMessage.Announcement announcement ->
           controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement));
+      case NodeMessage.Echo echo -> controlShard.dispatch(() -> monitor.handleEcho(node, echo));
       case NodeMessage.DelayReport report ->
           controlShard.dispatch(() -> monitor.handleDelayReport(node, report));
       case NodeMessage.Loads report ->

@@ -15,15 +15,16 @@ import java.util.Locale;
 public record ServiceDelay(long stallNanos, double utilization) {
   static final ServiceDelay NONE = new ServiceDelay(0, 0);
 
-  /** The queueing delay at a utilization of one half. */
-  private static final double QUEUEING_NANOS = 250_000;
-
   private static final double MAX_UTILIZATION = 0.99;
 
-  /** Returns the mean wait of a request, queueing included, under {@code addedUtilization} more. */
-  long predictWaitNanos(double addedUtilization) {
+  /**
+   * Returns the mean wait of a request, queueing included, under {@code addedUtilization} more.
+   *
+   * @param queueingNanos the queueing delay at a utilization of one half
+   */
+  long predictWaitNanos(double addedUtilization, double queueingNanos) {
     double predicted = Math.min(utilization + addedUtilization, MAX_UTILIZATION);
-    return stallNanos + (long) (QUEUEING_NANOS * predicted / (1 - predicted));
+    return stallNanos + (long) (queueingNanos * predicted / (1 - predicted));
   }
 
   ServiceDelay combineWorst(ServiceDelay other) {

@@ -89,7 +89,20 @@ public final class SiteMonitor {
   private void reportDelay(FormatLevel formatLevel) {
     if (formatLevel == FormatLevel.CURRENT) {
       sendToSite(slowNodes.finishRound());
+      slowNodes
+          .selectEchoPeer()
+          .ifPresent(
+              peer ->
+                  sendMessage(peer, new NodeMessage.Echo(System.nanoTime(), /* isReply= */ false)));
       refreshViewIf(announcements.setSlowNodes(slowNodes.listNodes()));
+    }
+  }
+
+  void handleEcho(int node, NodeMessage.Echo echo) {
+    if (echo.isReply()) {
+      slowNodes.recordRoundTrip(System.nanoTime() - echo.sentNanos());
+    } else {
+      sendMessage(node, new NodeMessage.Echo(echo.sentNanos(), /* isReply= */ true));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +31,8 @@ final class SlowNodes {
 
   private static final int REPORT_VALIDITY_ROUNDS = 5;
   private static final double SLOW_FACTOR = 2;
-  private static final double SLOW_MARGIN_NANOS = 750_000;
+  private static final long MIN_MARGIN_NANOS = 750_000;
   private static final double RECOVERED_FACTOR = 1.25;
-  private static final double RECOVERED_MARGIN_NANOS = SLOW_MARGIN_NANOS / 2;
 
   // A node can be slow only while it leads, so each relapse makes its recovery longer.
   private static final int MIN_RECOVERY_ROUNDS = 5;
@@ -49,6 +49,7 @@ final class SlowNodes {
   private final Map<Integer, Received> receivedByNode = new HashMap<>();
   private final Map<Integer, ServiceDelay> delaysByShard = new HashMap<>();
   private final Deque<ServiceDelay> window = new ArrayDeque<>();
+  private final Deque<Long> roundTrips = new ArrayDeque<>();
   private long round;
   private long relapseEndRound;
   private int recoveryRounds;
@@ -68,6 +69,20 @@ final class SlowNodes {
 
   void handleReport(int node, NodeMessage.DelayReport report) {
     receivedByNode.put(node, new Received(report, round));
+  }
+
+  /** Returns the peer whose round trip this round measures. */
+  Optional<Integer> selectEchoPeer() {
+    return receivedByNode.keySet().stream()
+        .skip(round % Math.max(receivedByNode.size(), 1))
+        .findFirst();
+  }
+
+  void recordRoundTrip(long roundTripNanos) {
+    roundTrips.add(roundTripNanos);
+    if (roundTrips.size() > WINDOW_ROUNDS) {
+      roundTrips.remove();
+    }
   }
 
   Set<Integer> listNodes() {
@@ -105,10 +120,14 @@ final class SlowNodes {
   private void compareDelays(ServiceDelay own, ServiceDelay peer, int peerCount) {
     // Each partition goes to one thread, so more than two peers do not divide the load further.
     double movedUtilization = LEADER_SHARE * own.utilization() / Math.min(peerCount, 2);
+    double marginNanos = (double) computeMarginNanos();
+    // A slow network delivers requests in larger bursts, which queue longer.
+    double queueingNanos = marginNanos / 3;
     double maxStallNanos =
         slow
-            ? RECOVERED_FACTOR * (double) peer.predictWaitNanos(0) + RECOVERED_MARGIN_NANOS
-            : SLOW_FACTOR * (double) peer.predictWaitNanos(movedUtilization) + SLOW_MARGIN_NANOS;
+            ? RECOVERED_FACTOR * (double) peer.predictWaitNanos(0, queueingNanos) + marginNanos / 2
+            : SLOW_FACTOR * (double) peer.predictWaitNanos(movedUtilization, queueingNanos)
+                + marginNanos;
     boolean isLate = (double) own.stallNanos() > maxStallNanos;
     contraryRoundCount = isLate == slow ? 0 : contraryRoundCount + 1;
     if (contraryRoundCount < (slow ? recoveryRounds : SLOW_ROUNDS)) {
@@ -126,6 +145,16 @@ final class SlowNodes {
       relapseEndRound = round + RELAPSE_ROUNDS;
       LOG.info("This node is no longer slow: {}; its median peer has {}", own, peer);
     }
+  }
+
+  /**
+   * Every request takes a round trip of the site's network. A shorter stall cannot double its
+   * latency, and does not pay for a handover and the peers' added load (journal/jitter.md).
+   */
+  private long computeMarginNanos() {
+    long medianNanos =
+        roundTrips.stream().sorted().skip(roundTrips.size() / 2).findFirst().orElse(0L);
+    return Math.max(medianNanos, MIN_MARGIN_NANOS);
   }
 
   private static ServiceDelay computeMedian(Collection<ServiceDelay> delays) {

@@ -49,6 +49,18 @@ class SlowNodesTest {
   }
 
   @Test
+  void stallBelowTheRoundTripOfTheNetworkMakesNoNodeSlow() {
+    startSite(2);
+    nodes.forEach(node -> node.recordRoundTrip(6 * MILLISECOND));
+
+    runRounds(100, node -> node == 1 ? createDelay(6, 0.3) : PROMPT);
+    assertThat(changeCount).isZero();
+
+    runRounds(8, node -> node == 1 ? PAUSING : PROMPT);
+    assertThat(nodes).allMatch(node -> node.listNodes().equals(Set.of(1)));
+  }
+
+  @Test
   void pauseOfFiveSecondsMakesNoNodeSlow() {
     startSite(2);
 
