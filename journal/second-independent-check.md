@@ -11,8 +11,8 @@ No run lost an acknowledged write or gave a wrong answer.
 | --- | --- |
 | A reset fence check connection leaked its descriptor, because Netty's `shutdown` throws an unchecked exception. From reading, it then also ended the closing of silent connections, and aborted the node's stop | Fixed in b84bbe51, and not seen again |
 | Forwarded `SITES 3` writes kept their window while they awaited a slow third site. With 1,000 of them a second, 1,532 of 1,600 plain writes of another client were refused, and none before 172cad23 | Fixed in 041deb98. None was refused in the same run, or with 3,000 a second |
-| With two waiters for an unreadable record, the first one's delta can remove the placeholder, so the second finds the key not cached, against the contract of `load`. From reading, a repair then ends early, and starts again at the next access | Open, as in 0.2.1. `PowerLossTest` loads again |
-| Simulator seed 5001102 at 6d720355, with expiry in every seed: one of a site's two clocks steps back three days within its first second. The replica confirms that time while the other is suspended, and a time to live starts in the past | Open. It resembles [bug 422](bugs/422-last-voter-confirms-clock-step.md), whose fix slews only a forward step |
+| With two waiters for an unreadable record, the first one's delta can remove the placeholder, so the second finds the key not cached, against the contract of `load`. From reading, a repair then ends early, and starts again at the next access | Fixed later, as [bug 851](bugs/851-delta-removes-awaited-placeholder.md) |
+| Simulator seed 5001102 at 6d720355, with expiry in every seed: one of a site's two clocks steps back three days within its first second. The replica confirms that time while the other is suspended, and a time to live starts in the past | Fixed later, as [bug 850](bugs/850-last-voter-confirms-backward-step.md) |
 | After a restore in three parts to increment 2 had ended, `restore --part 2/3 --increment 1` exited with 0 and reported 0 records restored to increment 1, which the cluster does not hold. It changed no data | Fixed: such a part fails |
 
 ## Tests that were added

@@ -17,3 +17,15 @@ CI had kept no cause, so its failure is only inferred to be the same one.
 Any other stop fails at once. Before, one went unnoticed if a restart came before the cache was full. `DiskFaultTest` has the schedule as a fixed case.
 
 Wrong guesses: the page pool's background thread, uninitialized memory, and the segments' random salt. None changed a run.
+
+## Other seeded tests
+
+| Suite | Comparison between separate JVMs | Result |
+| --- | --- | --- |
+| Simulator, seeds 0 to 299 | Event counts and coverage, with another hash seed, and with other identity hashes | Equal |
+| The simulator's 628 scripted tests | Event counts of those that extend `ScriptedScenario`, with both changed | Equal, and all passed |
+| Ledger and fence check simulations, 2,000 seeds each | The next random number after each run, with both changed | Equal |
+| lineal-store's 233 tests | Three runs with the fixed hash seed | All passed |
+
+So `loadsStayParallelIfTheBacklogExceedsTheCache` cannot fail by chance. A change of the core's timing can fail it, and then does so in every run.
+The queue's tests on real threads and processes were not repeated.

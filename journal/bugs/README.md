@@ -270,6 +270,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [470](470-busy-leader-keeps-its-partitions.md) | A busy leader never gives its partitions back | fixed |
 | [660](660-wrong-clock-before-first-pong.md) | A restarted replica used its wrong clock until the first pong | fixed |
 | [670](670-throttled-leader-drops-awaited-record.md) | A throttled leader dropped the record that a request awaited | fixed |
+| [850](850-last-voter-confirms-backward-step.md) | A replica that became the only voter adopted a backward step of its wall clock | fixed |
+| [851](851-delta-removes-awaited-placeholder.md) | A waiter's delta removed the placeholder that a later waiter expected | fixed |
 
 ## Leads
 

@@ -42,6 +42,22 @@ class LoneClockScenarioTest {
     }
 
     @Test
+    void backwardStepBeforeATakeoverStartsNoTimeToLiveInThePast() {
+      insertAndStop(Duration.ofHours(1));
+      node.start();
+      awaitLeadership();
+      cluster.timelines.expiryChecker.setStepTolerance(30_000);
+      node.setExpiryClockError(-YEAR_MILLIS);
+
+      takeOverOtherSite();
+      awaitVersion(
+          client.write(0, createExpiringWrite(Operation.REPLACE, "name", Duration.ofHours(1))));
+
+      assertThat(cluster.timelines.getLatest(KEY).expiryMillis())
+          .isGreaterThan(environment.getTrueMillis());
+    }
+
+    @Test
     void timeDaemonsStepBeforeATakeoverTakesEffectAtOnce() {
       cluster.timelines.expiryChecker.setStepTolerance(2 * YEAR_MILLIS);
       insertAndStop(Duration.ofSeconds(100));

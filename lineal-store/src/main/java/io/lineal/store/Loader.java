@@ -87,8 +87,19 @@ final class Loader {
   }
 
   private void notifyWaiters(Key key) {
+    boolean hasPlaceholder = isPlaceholder(key);
     for (Runnable callback : requireNonNull(waiters.remove(key))) {
-      tasks.runUnlessStopped(callback); // An earlier callback may have closed the store.
+      // An earlier callback may have closed the store.
+      tasks.runUnlessStopped(hasPlaceholder ? () -> runOrLoadAgain(key, callback) : callback);
+    }
+  }
+
+  /** An earlier callback's delta removes a placeholder from the cache. */
+  private void runOrLoadAgain(Key key, Runnable callback) {
+    if (cache.find(key) == RecordCache.NONE) {
+      load(key, callback);
+    } else {
+      callback.run();
     }
   }
 

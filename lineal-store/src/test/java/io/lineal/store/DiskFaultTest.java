@@ -90,6 +90,21 @@ final class DiskFaultTest {
     assertThat(machine.blocking.get(key)).isEqualTo(createRecord(key, 1, RECORD_BYTES));
   }
 
+  @Test
+  void laterWaiterFindsTheKeyAfterAnEarlierOneAddsADeltaToItsPlaceholder() throws IOException {
+    directory.getBytes("0.segment")[100] ^= 1;
+    restartMachine();
+    Key key = verifyRecords(machine).getFirst();
+    byte[] delta = createRecordWithField(2, "value");
+    List<Long> handles = new ArrayList<>();
+
+    machine.store.load(key, () -> machine.store.putDelta(key, delta, 0, delta.length));
+    machine.store.load(key, () -> handles.add(machine.store.find(key)));
+    machine.runUntil(() -> !handles.isEmpty());
+
+    assertThat(handles).singleElement().isNotEqualTo(RecordStore.NOT_CACHED);
+  }
+
   /** The core treats a placeholder as not cached, and would order a write from a stale outline. */
   @Test
   void changedPlaceholderHasNoOutline() throws IOException {

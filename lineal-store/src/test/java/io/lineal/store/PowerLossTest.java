@@ -301,11 +301,6 @@ final class PowerLossTest {
 
   private void verifyCached(SimulatedMachine machine, Key key) {
     long version = getChanges(key).getLast().version();
-    if (hasReadErrors && machine.store.find(key) == RecordStore.NOT_CACHED) {
-      // The delta of an earlier waiter has removed the placeholder from the cache.
-      machine.store.load(key, () -> verifyCached(machine, key));
-      return;
-    }
     assertThat(machine.store.find(key)).isNotEqualTo(RecordStore.NOT_CACHED);
     byte[] record = machine.blocking.getCached(key);
     if (version == REMOVED) {

@@ -233,8 +233,11 @@ public final class ExpiryClock {
                 ? 1
                 : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
-      // E5: a forward step that no peer and no time daemon confirms is slewed.
-      confirmTime(agreeingPeerCount > 0 || wasAwaitingSync ? medianMillis : getEarliestMillis());
+      // E5: a step that no peer and no time daemon confirms is slewed.
+      confirmTime(
+          agreeingPeerCount > 0 || wasAwaitingSync
+              ? medianMillis
+              : Math.max(getEarliestMillis(), getSlewedMillis()));
     } else if (isBehindLimit(medianMillis) && !isBehindLimit(computeUpperMedian())) {
       confirmTime(computeUpperMedian());
     }
