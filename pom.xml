@@ -26,6 +26,7 @@
     <module>lineal-config</module>
     <module>lineal-security</module>
     <module>lineal-core</module>
+    <module>lineal-alias</module>
     <module>lineal-status</module>
     <module>lineal-queue</module>
     <module>lineal-store</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-alias</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

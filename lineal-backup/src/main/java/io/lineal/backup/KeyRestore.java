@@ -6,6 +6,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.alias.Aliases;
 import io.lineal.transfer.WriteWindow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class KeyRestore {
 
   private final LinealClient client;
   private final Consumer<Key> onConflict;
+  private final Consumer<Key> onAliasTaken;
   private final WriteWindow window;
   private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
   private long submittedCount;
@@ -39,7 +41,8 @@ public final class KeyRestore {
   /**
    * The outcomes of the selected records that are present at the point.
    *
-   * @param conflictCount those that a client wrote between their read and their write
+   * @param conflictCount those that a client wrote between their read and their write, or of which
+   *     another record has an alias
    */
   public record Result(
       String point,
@@ -50,7 +53,8 @@ public final class KeyRestore {
 
   private record PendingRead(VersionedRecord saved, CompletableFuture<VersionedRecord> current) {}
 
-  public KeyRestore(LinealClient client, Consumer<Key> onConflict) {
+  public KeyRestore(LinealClient client, Consumer<Key> onConflict, Consumer<Key> onAliasTaken) {
+    this.onAliasTaken = onAliasTaken;
     this.client = client;
     this.onConflict = onConflict;
     this.window = new WriteWindow(client, "record", this::handleOutcome);
@@ -72,7 +76,7 @@ public final class KeyRestore {
   }
 
   private void startRead(VersionedRecord saved) throws IOException {
-    if (!saved.isPresent()) {
+    if (!saved.isPresent() || Aliases.isEntryKey(saved.getKey())) {
       return;
     }
     Instant expiryTime = saved.getExpiryTime();
@@ -99,15 +103,19 @@ public final class KeyRestore {
   }
 
   private void writeIfDifferent(VersionedRecord saved, VersionedRecord current) throws IOException {
-    byte[] fields = RestorePass.copyFields(saved);
+    byte[] fields = saved.encodeFields();
     if (current.isPresent()
         && Objects.equals(current.getExpiryTime(), saved.getExpiryTime())
-        && Arrays.equals(RestorePass.copyFields(current), fields)) {
+        && current.getAliases().equals(saved.getAliases())
+        && Arrays.equals(current.encodeFields(), fields)) {
       unchangedCount++;
       return;
     }
     Write write =
-        Write.replace(fields).withExpiryTime(saved.getExpiryTime()).ifVersion(current.getVersion());
+        Write.replace(fields)
+            .withAliases(saved.getAliases())
+            .withExpiryTime(saved.getExpiryTime())
+            .ifVersion(current.getVersion());
     window.submit(saved.getKey(), write, fields.length, ++submittedCount);
   }
 
@@ -116,7 +124,7 @@ public final class KeyRestore {
       restoredCount++;
     } else {
       conflictCount++;
-      onConflict.accept(key);
+      (result == WriteWindow.Result.ALIAS_TAKEN ? onAliasTaken : onConflict).accept(key);
     }
   }
 }

@@ -314,8 +314,8 @@ public final class Restore {
         BoundedFeed.open(ChangeFeed.open(client, FeedPosition.createEmpty(client)), MAX_SITE_DELAY);
     ChangePage[] lastPages = new ChangePage[client.getAdmin().getPartitionCount()];
     for (ChangeBatch batch = feed.nextBatch(); batch != null; batch = feed.nextBatch()) {
-      if (batch.getEvents().stream()
-          .anyMatch(event -> event.getType() != ChangeEvent.Type.DELETE)) {
+      if (batch.page().entries().stream()
+          .anyMatch(entry -> new ChangeEvent(entry).getType() != ChangeEvent.Type.DELETE)) {
         throw new IOException("the cluster has records; restore into a new one");
       }
       lastPages[batch.partition()] = batch.page();

@@ -8,6 +8,7 @@ import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.alias.Aliases;
 import io.lineal.transfer.WriteWindow;
 import io.lineal.transfer.load.BulkLoad;
 import io.lineal.transfer.load.LoadListener;
@@ -35,6 +36,7 @@ final class RestorePass implements LoadListener {
 
   private long recordCount;
   private long tombstoneCount;
+  private long aliasEntryCount;
   private long storedCount;
 
   /** Unless {@code isClusterEmpty} is true, the pass replaces records that differ from its own. */
@@ -73,6 +75,7 @@ final class RestorePass implements LoadListener {
       throws IOException {
     recordCount = 0;
     tombstoneCount = 0;
+    aliasEntryCount = 0;
     point.readPart(
         temporaryDirectory,
         part,
@@ -85,7 +88,7 @@ final class RestorePass implements LoadListener {
                   : RecordFormat.createHeader(0, masterSite);
           RecordFormat.setState(row, 0, masterSite, record.isPresent());
           RecordFormat.setImported(row, false);
-          sink.addRow(record.getKey(), row, recordCount + tombstoneCount);
+          sink.addRow(record.getKey(), row, recordCount + tombstoneCount + aliasEntryCount);
         });
   }
 
@@ -135,8 +138,11 @@ final class RestorePass implements LoadListener {
         record.getMasterSite());
   }
 
-  /** Returns the fields of a present record, as {@link Write#replace(byte[])} takes them. */
-  static byte[] copyFields(VersionedRecord record) {
+  /**
+   * Returns the fields and the aliases of a present record, as {@link Write#replace(byte[])} takes
+   * them.
+   */
+  private static byte[] copyFields(VersionedRecord record) {
     byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
     return Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
   }
@@ -165,11 +171,13 @@ final class RestorePass implements LoadListener {
         key,
         write.withMasterSite(masterSites.get(oldMasterSite)),
         fieldBytes,
-        recordCount + tombstoneCount);
+        recordCount + tombstoneCount + aliasEntryCount);
   }
 
   private void countRecord(VersionedRecord record) {
-    if (record.isPresent()) {
+    if (Aliases.isEntryKey(record.getKey())) {
+      aliasEntryCount++;
+    } else if (record.isPresent()) {
       recordCount++;
     } else {
       tombstoneCount++;

@@ -2,6 +2,7 @@ package io.lineal.cli;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.lineal.admin.Json;
+import io.lineal.client.AliasTakenException;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
@@ -92,17 +93,23 @@ abstract class ClientCommand implements Callable<Integer> {
 
   private void reportFailure(LinealException failure) throws IOException {
     Map<String, Object> document = new LinkedHashMap<>();
+    String message = "lineal: " + failure.getMessage();
     switch (failure) {
       case ConditionFailedException mismatch -> {
         document.put("error", "condition_failed");
         document.put("version", mismatch.getVersion());
         addSessionToken(document);
       }
+      case AliasTakenException taken -> {
+        document.put("error", "alias_taken");
+        document.put("alias", taken.getAlias());
+        message += ": " + escapeText(taken.getAlias());
+      }
       case RefusedException _ -> document.put("error", "refused");
       case UnknownOutcomeException _ -> document.put("error", "unknown_outcome");
     }
     document.put("message", String.valueOf(failure.getMessage()));
     printResult(document, List.of());
-    printMessage("lineal: " + failure.getMessage());
+    printMessage(message);
   }
 }

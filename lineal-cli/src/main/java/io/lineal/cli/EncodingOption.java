@@ -39,6 +39,7 @@ final class EncodingOption {
     String expiry = row.expiryTime() == null ? "" : "  expires " + row.expiryTime();
     lines.add(
         formatHeading(row.key(), version, requireNonNull(row.masterSite())) + expiry + suffix);
+    row.aliases().forEach(alias -> lines.add(ClientCommand.escapeText("  alias " + alias)));
     row.fields()
         .forEach((name, value) -> lines.add(ClientCommand.escapeText("  " + name + "=" + value)));
     return lines;

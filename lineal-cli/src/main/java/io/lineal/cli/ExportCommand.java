@@ -42,7 +42,7 @@ final class ExportCommand extends TransferCommand {
   @Override
   int runWith(LinealClient client) throws IOException {
     BulkExporter exporter =
-        new BulkExporter(client, createFormatter(), partial, this::reportProgress);
+        new BulkExporter(client, createFormatter(client), partial, this::reportProgress);
     if (isStandardStream()) {
       if (resume || json) {
         throw new IllegalArgumentException("--resume and --json need a FILE other than -");
@@ -60,7 +60,7 @@ final class ExportCommand extends TransferCommand {
     return ExitCode.OK;
   }
 
-  private RowFormatter createFormatter() {
+  private RowFormatter createFormatter(LinealClient client) {
     boolean jsonLines = getFormat() == Format.JSONL;
     if (jsonLines != fieldNames.isEmpty()) {
       throw new IllegalArgumentException(
@@ -68,7 +68,8 @@ final class ExportCommand extends TransferCommand {
     }
     return jsonLines
         ? new JsonLinesFormatter()
-        : new CsvFormatter(NameLists.splitLists(fieldNames), getDelimiter());
+        : new CsvFormatter(
+            NameLists.splitLists(fieldNames), getDelimiter(), client.hasUsedAliases());
   }
 
   private void reportProgress(BulkExporter.Progress progress) {

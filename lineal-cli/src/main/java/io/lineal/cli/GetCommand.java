@@ -39,10 +39,22 @@ final class GetCommand extends KeyCommand {
       description = "The fields to return. Default: all.")
   private List<String> fieldNames = new ArrayList<>();
 
+  @Option(names = "--by-alias", description = "KEY is an alias of the record.")
+  private boolean byAlias;
+
   @Override
   int runInSession(LinealClient client, Session session, Key key) throws IOException {
     ReadOptions options = ReadOptions.of(level).withMinVersion(minVersion);
-    VersionedRecord record = selectFields(session.get(key, options));
+    VersionedRecord found =
+        byAlias
+            ? session.getByAlias(key.toString(), options).orElse(null)
+            : session.get(key, options);
+    if (found == null) {
+      printResult(Map.of("present", false, "session", session.getToken().encode()), List.of());
+      printMessage("lineal: no record has the alias " + escapeText(keyText));
+      return ExitCode.SOFTWARE;
+    }
+    VersionedRecord record = selectFields(found);
     Row row = encoding.toRow(record, client);
     Map<String, Object> document = row.toJson(record.getVersion());
     document.put("present", record.isPresent());

@@ -9,6 +9,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.transfer.AliasColumnReader;
 import io.lineal.transfer.BulkImporter;
 import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +60,13 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
       defaultValue = Row.KEY,
       description = "The column or property that holds the key. Default: ${DEFAULT-VALUE}.")
   private String keyColumn;
+
+  @Option(
+      names = "--alias-column",
+      paramLabel = "NAME[=PREFIX]",
+      description =
+          "Give each row the alias of PREFIX and its value in this column. Default PREFIX: NAME and a colon. Repeatable.")
+  private List<String> aliasColumns = new ArrayList<>();
 
   @Option(
       names = "--quotes",
@@ -168,6 +177,10 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
     }
     if (part != null && !bulk) {
       throw new IllegalArgumentException("--part needs --bulk");
+    }
+    if (bulk && !aliasColumns.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--bulk excludes --alias-column, because it cannot check that aliases are unique");
     }
     if (bulk && (overwrite || startLine != 1)) {
       throw new IllegalArgumentException(
@@ -313,6 +326,14 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   private RowReader createReader(InputStream input) throws IOException {
+    RowReader reader = openFormat(input);
+    return aliasColumns.isEmpty()
+        ? reader
+        : new AliasColumnReader(
+            reader, aliasColumns.stream().map(AliasColumnReader.Column::parse).toList());
+  }
+
+  private RowReader openFormat(InputStream input) throws IOException {
     if (getFormat() == Format.JSONL) {
       return JsonLinesReader.open(input, keyColumn);
     }

@@ -7,6 +7,8 @@ import io.lineal.backup.RestorePoint;
 import io.lineal.client.LinealClient;
 import io.lineal.protocol.Key;
 import io.lineal.server.process.JvmOptions;
+import io.lineal.verify.AliasVerifier;
+import io.lineal.verify.Throttle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -124,7 +126,12 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
                     printMessage(
                         "lineal: a client has just written "
                             + escapeText(conflict.toString())
-                            + "; repeat the command to replace that write too"))
+                            + "; repeat the command to replace that write too"),
+                rejected ->
+                    printMessage(
+                        "lineal: "
+                            + escapeText(rejected.toString())
+                            + " is not restored, because another record has one of its aliases"))
             .restoreKeys(point, selection, temporaryDirectory);
     printResult(
         result,
@@ -165,6 +172,18 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
     if (keepClosed) {
       printMessage("Run restore --resume without --keep-closed to open the cluster");
     }
-    return ExitCode.OK;
+    return keepClosed || number.index() > 0 ? ExitCode.OK : repairAliases(client);
+  }
+
+  /** I8: a backup can have a record of its last moments, and lack the entry of that one's alias. */
+  private int repairAliases(LinealClient client) throws InterruptedException {
+    AliasVerifier.Report report =
+        new AliasVerifier(client, Throttle.createUnlimited(), /* repairs= */ true).verifyAliases();
+    VerifyReport.formatAliases(report).forEach(this::printMessage);
+    if (report.failure() == null) {
+      return ExitCode.OK;
+    }
+    printMessage("lineal: the cluster is restored and open; run verify --repair for its aliases");
+    return ExitCode.SOFTWARE;
   }
 }

@@ -21,7 +21,16 @@ final class SetCommand extends WriteCommand {
   @Option(names = "--remove", paramLabel = "NAME", description = "A field to remove. Repeatable.")
   private List<String> removedNames = new ArrayList<>();
 
-  @Option(names = "--replace", description = "Remove all fields that are not set.")
+  @Option(names = "--alias", paramLabel = "ALIAS", description = "An alias to add. Repeatable.")
+  private List<String> aliases = new ArrayList<>();
+
+  @Option(
+      names = "--remove-alias",
+      paramLabel = "ALIAS",
+      description = "An alias to remove. Repeatable.")
+  private List<String> removedAliases = new ArrayList<>();
+
+  @Option(names = "--replace", description = "Remove all fields and aliases that are not set.")
   private boolean replace;
 
   @Option(
@@ -34,7 +43,10 @@ final class SetCommand extends WriteCommand {
 
   @Override
   Write createWrite(List<String> siteNames) {
-    if (assignments.isEmpty() && removedNames.isEmpty() && (replace || !expiry.isGiven())) {
+    boolean changesAliases = !aliases.isEmpty() || !removedAliases.isEmpty();
+    if (assignments.isEmpty()
+        && removedNames.isEmpty()
+        && (replace || !(expiry.isGiven() || changesAliases))) {
       throw new IllegalArgumentException("Specify at least one NAME=VALUE or --remove");
     }
     if (replace && !removedNames.isEmpty()) {
@@ -47,7 +59,10 @@ final class SetCommand extends WriteCommand {
     }
     removedNames.forEach(name -> fields.remove(name.getBytes(UTF_8)));
     Write write =
-        expiry.applyTo(replace ? Write.replace(fields.build()) : Write.update(fields.build()));
+        expiry
+            .applyTo(replace ? Write.replace(fields.build()) : Write.update(fields.build()))
+            .withAliases(aliases)
+            .withoutAliases(removedAliases);
     return masterSite == null
         ? write
         : write.withMasterSite(SiteNames.findSite(siteNames, masterSite));

@@ -8,6 +8,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Status;
+import io.lineal.verify.AliasVerifier;
 import io.lineal.verify.PartitionReport;
 import io.lineal.verify.Repairer;
 import io.lineal.verify.Throttle;
@@ -40,7 +41,7 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Compares the replicas of all sites while they serve, and names the keys that differ.",
-      "The exit code is 1 if a key differs by more than lag, or a replica cannot be compared."
+      "The exit code is 1 if a key differs by more than lag, a record has lost an alias, or a replica cannot be compared."
     })
 final class VerifyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -55,7 +56,8 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--repair",
-      description = "Rebuilds each replica that differs from the majority, and compares again.")
+      description =
+          "Rebuilds each replica that differs from the majority, and compares again. Restores lost aliases.")
   private boolean repair;
 
   @Option(
@@ -131,7 +133,12 @@ final class VerifyCommand implements Callable<Integer> {
               ? List.of()
               : verifySites(
                   clients, report -> recordReport(report, clients, unreachableSites.size()));
-      return VerifyReport.create(reports, unreachableSites, (System.nanoTime() - startNanos) / 1e9);
+      AliasVerifier.Report aliases =
+          clients.isEmpty()
+              ? AliasVerifier.Report.EMPTY
+              : new AliasVerifier(clients.getFirst(), new Throttle(rate), repair).verifyAliases();
+      return VerifyReport.create(
+          reports, unreachableSites, aliases, (System.nanoTime() - startNanos) / 1e9);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import io.lineal.verify.AliasVerifier;
 import io.lineal.verify.Difference;
 import io.lineal.verify.PartitionReport;
 import java.util.ArrayList;
@@ -18,16 +19,24 @@ record VerifyReport(
     long differingKeyCount,
     double seconds,
     Map<String, String> unreachableSites,
-    List<PartitionReport> partitions) {
+    List<PartitionReport> partitions,
+    AliasVerifier.Report aliases) {
   static VerifyReport create(
-      List<PartitionReport> partitions, Map<String, String> unreachableSites, double seconds) {
+      List<PartitionReport> partitions,
+      Map<String, String> unreachableSites,
+      AliasVerifier.Report aliases,
+      double seconds) {
     return new VerifyReport(
-        unreachableSites.isEmpty() && partitions.stream().allMatch(PartitionReport::hasPassed),
+        unreachableSites.isEmpty()
+            && partitions.stream().allMatch(PartitionReport::hasPassed)
+            && aliases.failure() == null
+            && aliases.countUnrepaired() == 0,
         partitions.stream().mapToLong(PartitionReport::keyCount).sum(),
         partitions.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
         seconds,
         unreachableSites,
-        partitions);
+        partitions,
+        aliases);
   }
 
   List<String> formatLines() {
@@ -48,14 +57,43 @@ record VerifyReport(
                           node,
                           cause)));
     }
+    lines.addAll(formatAliases(aliases));
     lines.add(
         String.format(
             Locale.ROOT,
             "%s: %,d of %,d keys differ; %.1f s",
-            passed ? "PASSED" : differingKeyCount > 0 ? "FAILED" : "INCOMPLETE",
+            passed
+                ? "PASSED"
+                : differingKeyCount + aliases.countUnrepaired() > 0 ? "FAILED" : "INCOMPLETE",
             differingKeyCount,
             keyCount,
             seconds));
+    return lines;
+  }
+
+  static List<String> formatAliases(AliasVerifier.Report report) {
+    List<String> lines = new ArrayList<>();
+    for (AliasVerifier.LostAlias lost : report.lostAliases()) {
+      String outcome =
+          switch (lost.state()) {
+            case LOST -> "";
+            case RESTORED -> "; restored";
+            case REMOVED -> "; removed from it, because another record has it";
+          };
+      lines.add(
+          ClientCommand.escapeText("Lost alias: " + lost.alias() + " of " + lost.key() + outcome));
+    }
+    if (report.failure() != null) {
+      lines.add("Not all aliases were checked: " + report.failure());
+    }
+    if (report.aliasCount() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%,d of %,d aliases are lost",
+              report.countUnrepaired(),
+              report.aliasCount()));
+    }
     return lines;
   }
 

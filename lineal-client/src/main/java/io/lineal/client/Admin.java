@@ -5,8 +5,10 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,6 +48,12 @@ public interface Admin {
    * It needs all three rights.
    */
   CompletableFuture<byte[]> loadRowsAsync(int partition, byte[] batch);
+
+  /**
+   * For a node's steps of a write with aliases: sends {@code write} with its own ID and deadline,
+   * which is on this process's {@link io.lineal.protocol.DeadlineClock}.
+   */
+  CompletableFuture<WriteResult> relayWriteAsync(WriteRequest write, Duration timeout);
 
   /** Reads {@code key} from one node's replica, at the {@code ANY} level. */
   CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key);

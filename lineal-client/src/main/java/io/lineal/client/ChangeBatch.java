@@ -1,13 +1,19 @@
 package io.lineal.client;
 
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.alias.Aliases;
 import java.util.List;
 
 /** The next events of one partition. There are none while the partition is idle. */
 public record ChangeBatch(int partition, ChangePage page) {
-  /** Returns the events, each key's in version order. */
+  /**
+   * Returns the events, each key's in version order. Only {@link #page} has the entries of aliases.
+   */
   public List<ChangeEvent> getEvents() {
-    return page.entries().stream().map(ChangeEvent::new).toList();
+    return page.entries().stream()
+        .filter(entry -> !Aliases.isEntryKey(entry.key()))
+        .map(ChangeEvent::new)
+        .toList();
   }
 
   /**

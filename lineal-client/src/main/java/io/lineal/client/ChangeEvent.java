@@ -5,6 +5,7 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.alias.Aliases;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,16 @@ public record ChangeEvent(ChangePage.Entry entry) {
         getType() == Type.UPDATE
             ? RecordFormat.selectFields(entry.record(), field -> !field.isRemoval())
             : entry.record());
+  }
+
+  /**
+   * Returns all aliases of the record after this event, or null for an {@link Type#UPDATE} that has
+   * not changed them.
+   */
+  public @Nullable List<String> getAliases() {
+    return getType() == Type.UPDATE && !Aliases.hasAliases(entry.record())
+        ? null
+        : Aliases.listAliases(entry.record());
   }
 
   /** Returns the names of the fields that an {@link Type#UPDATE} removed. */

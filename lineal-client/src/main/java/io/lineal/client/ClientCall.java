@@ -106,6 +106,9 @@ abstract class ClientCall<T> extends GuardedFuture<T> {
           ? RefusedException.forRateLimit(new String(reply.record(), UTF_8))
           : RefusedException.forOverload(OverloadCause.decode(reply.affectedCount()));
     }
+    if (reply.status() == Status.ALIAS_TAKEN) {
+      return new AliasTakenException(new String(reply.record(), UTF_8));
+    }
     boolean hasCause = reply.status() == Status.INVALID || reply.status() == Status.FORBIDDEN;
     return hasCause && reply.record().length > 0
         ? new RefusedException(reply.status(), new String(reply.record(), UTF_8))

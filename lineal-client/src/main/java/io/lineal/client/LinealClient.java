@@ -3,7 +3,9 @@ package io.lineal.client;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.alias.Aliases;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +98,13 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   }
 
   @Override
+  default CompletableFuture<Optional<VersionedRecord>> getByAliasAsync(
+      String alias, ReadOptions options) {
+    AliasReader reader = this::getAsync;
+    return reader.findRecord(alias, options, null);
+  }
+
+  @Override
   default CompletableFuture<WriteResult> writeAsync(Key key, Write write) {
     return writeAsync(key, write, null);
   }
@@ -123,6 +132,11 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
    * @throws RefusedException if the client's timeout expires first
    */
   long awaitClusterId();
+
+  /** Returns false if this site knows of no write with aliases, at any time. */
+  default boolean hasUsedAliases() {
+    return get(Aliases.MARKER_KEY, ReadOptions.ANY).isPresent();
+  }
 
   /** Returns the number of the site that this client is connected to. */
   int getSite();

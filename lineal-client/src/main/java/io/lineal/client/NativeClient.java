@@ -8,6 +8,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
@@ -112,9 +113,22 @@ final class NativeClient implements LinealClient, Admin {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
+    write.checkNotReserved(key);
     long timeoutNanos = getTimeoutNanos(write.getTimeout());
     return transport.dispatcher.submit(
         new WriteCall(getPartition(key), timeoutNanos, key, write, session));
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> relayWriteAsync(WriteRequest write, Duration timeout) {
+    // T4: its own session keeps it from waiting for the steps of other writes.
+    return transport.dispatcher.submit(
+        new WriteCall(
+            getPartition(write.key()),
+            timeout.toNanos(),
+            write.key(),
+            Write.fromRequest(write),
+            createSession()));
   }
 
   @Override

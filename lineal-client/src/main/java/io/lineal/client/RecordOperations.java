@@ -5,6 +5,7 @@ import static io.lineal.client.IoThread.awaitResult;
 import io.lineal.protocol.Key;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +28,20 @@ public interface RecordOperations {
    */
   default CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
     return MultiRead.start(this, keys, options);
+  }
+
+  /**
+   * Returns the record that has {@code alias}, if any. It takes two reads, each with the level and
+   * the timeout of {@code options}.
+   */
+  CompletableFuture<Optional<VersionedRecord>> getByAliasAsync(String alias, ReadOptions options);
+
+  default Optional<VersionedRecord> getByAlias(String alias) {
+    return getByAlias(alias, ReadOptions.DEFAULT);
+  }
+
+  default Optional<VersionedRecord> getByAlias(String alias, ReadOptions options) {
+    return awaitResult(() -> getByAliasAsync(alias, options));
   }
 
   /** Reads all fields with {@link ReadOptions#DEFAULT}. */

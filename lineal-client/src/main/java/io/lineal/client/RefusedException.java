@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * A read was not served, or a write was not and will not be applied. Retrying is safe, and useful
  * if the refusal {@link #isTransient}.
  */
-public final class RefusedException extends LinealException {
+public sealed class RefusedException extends LinealException permits AliasTakenException {
   private static final long serialVersionUID = 1;
 
   private final Status status;
@@ -128,6 +128,7 @@ public final class RefusedException extends LinealException {
           "the time of the idempotency key is over 5 s ahead of the cluster's clock";
       case KEY_LIMIT -> "the partition's memory for idempotency keys is full";
       case NOT_FINALIZED -> "the request needs a finalized upgrade; run `lineal upgrade finalize`";
+      case ALIAS_TAKEN -> "another record has an alias that the write adds";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.alias.Aliases;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
@@ -10,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A request for one page. A routed scan omits tombstones and continues into the next partition; a
- * scan of one node's replica does neither.
+ * A request for one page. A routed scan omits tombstones and the entries of aliases, and continues
+ * into the next partition; a scan of one node's replica does neither.
  */
 final class ScanCall extends ClientCall<RecordPage> {
   private static final int EXPECTED_RECORD_BYTES = 4096;
@@ -49,7 +50,7 @@ final class ScanCall extends ClientCall<RecordPage> {
             records, ScanPosition.after(records.get(limit - 1).getKey()), reply.restricted());
       }
       VersionedRecord record = new VersionedRecord(entry.key(), entry.record());
-      if (record.isPresent() || node != ROUTED) {
+      if (node != ROUTED || (record.isPresent() && !Aliases.isEntryKey(entry.key()))) {
         records.add(record);
       }
     }

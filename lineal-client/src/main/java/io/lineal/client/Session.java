@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,13 @@ public final class Session implements RecordOperations {
   @Override
   public CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
     return client.getAllAsync(keys, options, pinToken());
+  }
+
+  @Override
+  public CompletableFuture<Optional<VersionedRecord>> getByAliasAsync(
+      String alias, ReadOptions options) {
+    AliasReader reader = client::getAsync;
+    return reader.findRecord(alias, options, this);
   }
 
   /**

@@ -105,6 +105,11 @@ public final class SessionToken {
     return clusterId;
   }
 
+  /** Returns true if the session has seen no version. */
+  public boolean isEmpty() {
+    return !isOverflowed() && pairs.length == 0;
+  }
+
   public boolean isOverflowed() {
     return evictionCount != 0;
   }

@@ -7,9 +7,12 @@ import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.alias.Aliases;
+import io.lineal.protocol.alias.ReservedField;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -90,11 +93,29 @@ public final class VersionedRecord {
     return length;
   }
 
-  /** Returns a cursor over the fields in name order. It copies nothing. */
+  /** Returns the record's aliases, sorted. A selection of fields has none. */
+  public List<String> getAliases() {
+    return Aliases.listAliases(getEncoding());
+  }
+
+  /** Returns a cursor over the fields in name order. Its array may not be {@link #getEncoding}. */
   public FieldCursor createCursor() {
+    if (!isPresent()) {
+      return new FieldCursor(NO_FIELDS, 0);
+    }
+    FieldCursor field = new FieldCursor(getEncoding(), RecordFormat.HEADER_BYTES);
+    // The list is the first field, unless another name is empty or starts with a zero byte.
+    if (!Aliases.hasAliases(getEncoding()) || (field.next() && ReservedField.ALIASES.isAt(field))) {
+      return field;
+    }
+    return new FieldCursor(encodeFields(), 0);
+  }
+
+  /** Returns the fields without the aliases, in the form that {@link Write#replace} takes. */
+  public byte[] encodeFields() {
     return isPresent()
-        ? new FieldCursor(getEncoding(), RecordFormat.HEADER_BYTES)
-        : new FieldCursor(NO_FIELDS, 0);
+        ? ReservedField.ALIASES.copyOtherFields(getEncoding(), RecordFormat.HEADER_BYTES).build()
+        : NO_FIELDS.clone();
   }
 
   /** Returns a copy of the value of the field {@code name}, or null if there is no such field. */
@@ -136,6 +157,8 @@ public final class VersionedRecord {
       byte[] value = getBytes(name);
       if (value != null) {
         builder.set(name, value);
+      } else if (ReservedField.ALIASES.hasName(name) && Aliases.hasAliases(getEncoding())) {
+        ReservedField.ALIASES.setLines(builder, getAliases());
       }
     }
     byte[] selection = RecordFormat.withOnlyFields(getEncoding(), builder.build());

@@ -10,6 +10,8 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.Utf8;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.alias.AliasChange;
+import io.lineal.protocol.alias.Aliases;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -93,7 +95,7 @@ public final class Write {
     return new Write(Operation.UPDATE_OR_DELETE, encodedChanges);
   }
 
-  /** Replaces all fields of the record, and creates it if it is absent. */
+  /** Replaces all fields and aliases of the record, and creates it if it is absent. */
   public static Write replace(Map<String, String> fields) {
     return new Write(Operation.REPLACE, encodeFields(fields, List.of()));
   }
@@ -143,6 +145,66 @@ public final class Write {
   /** Makes {@code site} the record's master, and changes no field. */
   public static Write move(int site) {
     return new Write(Operation.MOVE, Bytes.EMPTY).withMasterSite(site);
+  }
+
+  /** Returns {@code request}, with its ID and deadline. */
+  static Write fromRequest(WriteRequest request) {
+    return new Write(
+        request.operation(),
+        request.fields(),
+        request.condition(),
+        request.siteCount(),
+        request.masterSite(),
+        request.expiry(),
+        /* timeout= */ null,
+        request.deadlineNanos(),
+        new WriteLink(request.writeId(), request.predecessorId(), request.stamp()));
+  }
+
+  /**
+   * Gives the record {@code aliases}, atomically with this update or replacement. An update keeps
+   * the record's other aliases, and a replacement keeps none. The write fails with {@link
+   * AliasTakenException} if another record has one.
+   */
+  public Write withAliases(Collection<String> aliases) {
+    return withAliasChange(new AliasChange(List.copyOf(aliases), List.of()));
+  }
+
+  public Write withAliases(String... aliases) {
+    return withAliases(List.of(aliases));
+  }
+
+  /** Removes those of {@code aliases} that the record has, atomically with this update. */
+  public Write withoutAliases(Collection<String> aliases) {
+    return withAliasChange(new AliasChange(List.of(), List.copyOf(aliases)));
+  }
+
+  public Write withoutAliases(String... aliases) {
+    return withoutAliases(List.of(aliases));
+  }
+
+  private Write withAliasChange(AliasChange change) {
+    if (change.equals(AliasChange.NONE)) {
+      return this;
+    }
+    AliasChange.checkOperation(operation);
+    return new Write(
+        operation,
+        change.addTo(fields),
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        timeout,
+        deadlineNanos,
+        link);
+  }
+
+  /** Only a restore copies the stored form of aliases. */
+  void checkNotReserved(Key key) {
+    if (condition != WriteRequest.IF_RESTORING && condition != WriteRequest.IF_RESTORING_CHANGES) {
+      Aliases.checkNotReserved(key, fields);
+    }
   }
 
   /** Commits only if the record is at {@code version}; 0 means that the key never existed. */

@@ -68,7 +68,7 @@ public record IdempotencyStamp(long createdMillis, long fingerprint, int tag) {
   /** Returns true if every attempt that the master answers with a result gets {@code status}. */
   public boolean isFinal(Status status) {
     return switch (status) {
-      case OK, UNCHANGED, NOT_AN_INTEGER, OVERFLOW, TOO_LARGE, KEY_REUSED -> true;
+      case OK, UNCHANGED, NOT_AN_INTEGER, OVERFLOW, TOO_LARGE, KEY_REUSED, ALIAS_TAKEN -> true;
       case CONDITION_FAILED -> tag != PROVISIONAL_TAG;
       default -> false;
     };

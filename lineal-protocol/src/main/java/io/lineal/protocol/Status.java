@@ -51,5 +51,7 @@ public enum Status {
   /** T8: the partition's memory for idempotency keys is full. */
   KEY_LIMIT,
   /** U1: the request needs the current format level. */
-  NOT_FINALIZED
+  NOT_FINALIZED,
+  /** I2: another record has an alias that the write adds. The reply has that alias, in UTF-8. */
+  ALIAS_TAKEN
 }

@@ -2,6 +2,7 @@ package io.lineal.protocol;
 
 import static io.lineal.protocol.Limits.checkRange;
 
+import io.lineal.protocol.alias.AliasChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,9 @@ public record WriteRequest(
   /** The write adds no field to a Redis string. The header alone always meets it. */
   public static final long IF_TYPE_KEPT = -9;
 
+  /** The conditions below this one are those of {@link #createImportCondition}. */
+  private static final long IMPORT_CONDITION_BASE = -256;
+
   /** The only field of a Redis string. */
   public static final String STRING_FIELD_NAME = "_string";
 
@@ -65,7 +69,10 @@ public record WriteRequest(
 
   /** Every bit that {@link #getOperationFlags} can return. */
   public static final int OPERATION_FLAGS =
-      ExpiryChange.OPERATION_FLAG | PREDECESSOR_FLAG | IdempotencyStamp.OPERATION_FLAG;
+      ExpiryChange.OPERATION_FLAG
+          | PREDECESSOR_FLAG
+          | IdempotencyStamp.OPERATION_FLAG
+          | AliasChange.OPERATION_FLAG;
 
   public static final int AUTOMATIC_MASTER = -1;
 
@@ -123,6 +130,17 @@ public record WriteRequest(
         ExpiryChange.DEFAULT);
   }
 
+  /** I2: returns a condition that needs {@code version}, and marks the record as imported. */
+  public static long createImportCondition(long version) {
+    return version == 0 ? IF_NEW_IMPORT : IMPORT_CONDITION_BASE - version;
+  }
+
+  /** Evaluates the condition, except for what it requires of the fields. */
+  public boolean isConditionMet(byte[] header) {
+    return isConditionMet(RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0))
+        || (condition == IF_NEW_OR_IMPORTED && RecordFormat.isImported(header));
+  }
+
   /** Evaluates the condition for a record that is not marked as imported. */
   public boolean isConditionMet(long version, boolean present) {
     return condition == UNCONDITIONAL
@@ -132,7 +150,8 @@ public record WriteRequest(
         || condition == IF_RESTORING_CHANGES
         || condition == IF_NO_OTHER_FIELD
         || condition == IF_TYPE_KEPT
-        || (isImport() && version == 0);
+        || (condition == IF_NEW_OR_IMPORTED && version == 0)
+        || condition == createImportCondition(version);
   }
 
   public boolean hasPredecessor() {
@@ -144,7 +163,9 @@ public record WriteRequest(
   }
 
   public boolean isImport() {
-    return condition == IF_NEW_IMPORT || condition == IF_NEW_OR_IMPORTED;
+    return condition == IF_NEW_IMPORT
+        || condition == IF_NEW_OR_IMPORTED
+        || condition < IMPORT_CONDITION_BASE;
   }
 
   /**
@@ -165,7 +186,8 @@ public record WriteRequest(
   public int getOperationFlags() {
     return (expiry.isDefault() ? 0 : ExpiryChange.OPERATION_FLAG)
         | (hasPredecessor() ? PREDECESSOR_FLAG : 0)
-        | (stamp == null ? 0 : IdempotencyStamp.OPERATION_FLAG);
+        | (stamp == null ? 0 : IdempotencyStamp.OPERATION_FLAG)
+        | (AliasChange.isIn(fields) ? AliasChange.OPERATION_FLAG : 0);
   }
 
   public WriteRequest withSiteCount(int newSiteCount) {
@@ -205,7 +227,7 @@ public record WriteRequest(
    */
   public void validate(int clusterSiteCount) {
     long minCondition = operation == Operation.INCREMENT ? IF_NO_OTHER_FIELD : IF_NEW_OR_IMPORTED;
-    if (condition != IF_TYPE_KEPT || !operation.isPartial()) {
+    if (!isImport() && (condition != IF_TYPE_KEPT || !operation.isPartial())) {
       checkRange("condition", condition, minCondition, Long.MAX_VALUE);
     }
     checkRange("siteCount", siteCount, 0, clusterSiteCount);
@@ -218,6 +240,9 @@ public record WriteRequest(
       case DELETE, MOVE -> checkRange("the length of the fields", fields.length, 0, 0);
     }
     expiry.checkOperation(operation);
+    if (AliasChange.isIn(fields)) {
+      AliasChange.checkWrite(this);
+    }
     if (operation == Operation.INCREMENT) {
       Counters.decodeField(fields, 0);
     } else if (operation == Operation.SET_IF_ABSENT) {

@@ -14,6 +14,10 @@ import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.alias.AliasChange;
+import io.lineal.protocol.alias.AliasEntry;
+import io.lineal.protocol.alias.Aliases;
+import io.lineal.protocol.alias.ReservedField;
 import io.lineal.security.audit.AuditEvent;
 import io.lineal.security.audit.AuditLog;
 import io.lineal.security.audit.AuditStream;
@@ -153,7 +157,11 @@ public final class AccessPolicy {
 
   public void checkRead(Key key) {
     checkRight(Right.READ, READ, key);
-    checkKey(READ, key);
+    if (!Aliases.isEntryKey(key)) {
+      checkKey(READ, key);
+    } else if (!key.equals(Aliases.MARKER_KEY)) {
+      checkAlias(READ, key, Aliases.getAlias(key));
+    }
     if (grant.identity.auditsAccess()) {
       addEvent(AuditStream.ACCESS, READ, key, null);
     }
@@ -218,12 +226,32 @@ public final class AccessPolicy {
     addEvent(AuditStream.BULK, VERIFY, null, null);
   }
 
-  /** Returns a copy of the {@link RecordFormat} encoding at index 0, without the hidden fields. */
+  /** Returns false if {@link #removeHiddenFields} would return an equal record. */
+  public boolean mayHideParts(byte[] record, int recordLength) {
+    return hasHiddenFields()
+        || (grant.keyScope.isLimited()
+            && recordLength > RecordFormat.HEADER_BYTES
+            && ReservedField.isAnyIn(record, RecordFormat.HEADER_BYTES));
+  }
+
+  /**
+   * Returns a copy of the {@link RecordFormat} encoding at index 0, without the hidden fields and
+   * aliases. The entry of an alias whose record is out of scope becomes absent.
+   */
   public byte[] removeHiddenFields(byte[] record, int recordLength) {
     if (recordLength <= RecordFormat.HEADER_BYTES) {
       return Arrays.copyOf(record, recordLength);
     }
-    return RecordFormat.selectFields(record, grant.fieldScope::contains);
+    AliasEntry entry = AliasEntry.parse(record);
+    if (entry != null) {
+      return grant.keyScope.contains(entry.owner())
+          ? Arrays.copyOf(record, recordLength)
+          : RecordFormat.createHeader(0, 0);
+    }
+    return Aliases.selectAliases(
+        RecordFormat.selectFields(
+            record, field -> grant.fieldScope.contains(field) || ReservedField.ALIASES.isAt(field)),
+        grant.keyScope::containsAlias);
   }
 
   /** Returns the part of {@code page} that the identity may see, and logs it. */
@@ -297,6 +325,26 @@ public final class AccessPolicy {
     if (write.operation().readsField()) {
       checkRight(Right.READ, action, write.key());
     }
+    if (grant.isService && !write.isRestore() && Aliases.isReserved(write.key(), write.fields())) {
+      throw denyRequest(
+          action, write.key(), "reserved_name", null, "cannot write a reserved key or field");
+    }
+    if (AliasChange.isIn(write.fields())) {
+      AliasChange.parse(write.fields())
+          .listNamedAliases()
+          .forEach(alias -> checkAlias(action, write.key(), alias));
+    }
+  }
+
+  private void checkAlias(String action, Key key, String alias) {
+    if (!grant.keyScope.containsAlias(alias)) {
+      throw denyRequest(
+          action,
+          key,
+          "key_prefix",
+          null,
+          "has no right to this alias, which starts with none of its key prefixes");
+    }
   }
 
   /** An import names the master site in each of its writes, so those are only counted. */
@@ -332,7 +380,7 @@ public final class AccessPolicy {
       return "cannot remove an expiry time, which would prolong excluded fields";
     }
     for (FieldCursor field = new FieldCursor(write.fields(), 0); field.next(); ) {
-      if (!grant.fieldScope.contains(field)) {
+      if (!grant.fieldScope.contains(field) && !ReservedField.ALIAS_CHANGE.isAt(field)) {
         return "cannot change the field " + new String(field.copyName(), UTF_8);
       }
     }

@@ -34,8 +34,8 @@ final class Grant {
     this.isService = isService;
     this.auditLog = auditLog;
     rights.addAll(identity.rights());
-    keyScope = new KeyScope(identity.keyPrefixes());
     fieldScope = new FieldScope(identity.allowedFields(), identity.excludedFields());
+    keyScope = new KeyScope(identity.keyPrefixes(), fieldScope.isLimited());
     readMeter =
         previous == null ? new RateMeter(identity.name(), "read", nowNanos) : previous.readMeter;
     writeMeter =

@@ -5,14 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.alias.Aliases;
 import java.util.Arrays;
 import java.util.List;
 
-/** The keys that an identity may use: those with one of its prefixes, or all if it has none. */
+/**
+ * The keys and aliases that an identity may use: those with one of its prefixes, or all if it has
+ * none. An alias often repeats a field, so an identity with hidden fields needs a prefix for one.
+ */
 public final class KeyScope {
   private final byte[][] sortedPrefixes;
+  private final boolean hasHiddenFields;
 
-  KeyScope(List<String> prefixes) {
+  KeyScope(List<String> prefixes, boolean hasHiddenFields) {
+    this.hasHiddenFields = hasHiddenFields;
     sortedPrefixes =
         prefixes.stream()
             .map(prefix -> prefix.getBytes(UTF_8))
@@ -42,13 +48,22 @@ public final class KeyScope {
     return contains(key.getBytes());
   }
 
+  boolean containsAlias(String alias) {
+    return isLimited() ? hasPrefix(alias.getBytes(UTF_8)) : !hasHiddenFields;
+  }
+
+  /** The entries of aliases are in the scope only of an identity without restrictions. */
   private boolean contains(byte[] key) {
+    return isLimited() ? hasPrefix(key) : !(hasHiddenFields && Aliases.isEntryKey(key));
+  }
+
+  private boolean hasPrefix(byte[] key) {
     for (byte[] prefix : sortedPrefixes) {
       if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
         return true;
       }
     }
-    return !isLimited();
+    return false;
   }
 
   /**
@@ -62,6 +77,10 @@ public final class KeyScope {
     }
     byte[] lastSkippedKey = new byte[Limits.MAX_KEY_BYTES];
     Arrays.fill(lastSkippedKey, (byte) 0xff);
+    if (!isLimited()) {
+      byte[] entryPrefix = Aliases.MARKER_KEY.getBytes();
+      System.arraycopy(entryPrefix, 0, lastSkippedKey, 0, entryPrefix.length);
+    }
     for (byte[] prefix : sortedPrefixes) {
       if (Arrays.compareUnsigned(prefix, position.afterKey()) > 0) {
         System.arraycopy(prefix, 0, lastSkippedKey, 0, prefix.length);

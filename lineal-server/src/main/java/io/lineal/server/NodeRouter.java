@@ -28,6 +28,7 @@ import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.Principal;
 import io.lineal.security.audit.Origin;
+import io.lineal.server.alias.AliasService;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
 import io.lineal.server.client.DiagnosisCommands;
@@ -79,6 +80,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   private final ReplicaEnvironment environment;
   private final ReplicaManager replicas;
   private final List<ClientConnections> clientsByShard;
+  private final AliasService aliasService;
   private volatile @Nullable Control control;
 
   NodeRouter(
@@ -130,11 +132,17 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
             directory.getFormatLevel(),
             NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);
+    this.aliasService = new AliasService(environment.formatLevel());
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
     this.clientsByShard =
         shards.stream()
             .map(shard -> new ClientConnections(shard, identity, this, bufferBytes))
             .toList();
+  }
+
+  @Override
+  public AliasService getAliasService() {
+    return aliasService;
   }
 
   /** Opens the native port, and starts to track the site. */

@@ -18,6 +18,7 @@ import io.lineal.queue.QueueMismatchException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityLoader;
+import io.lineal.server.alias.AliasSweeper;
 import io.lineal.server.client.LocalRequests;
 import io.lineal.server.client.ShardClients;
 import io.lineal.server.net.Shard;
@@ -48,6 +49,7 @@ public final class StorageNode implements AutoCloseable {
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOIN_RETRY_DELAY = Duration.ofMillis(100);
+  private static final int SWEEPS_PER_FILE_AGE = 4;
 
   private final ResourceStack resources = new ResourceStack();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -155,7 +157,7 @@ public final class StorageNode implements AutoCloseable {
     NodeServices services = new NodeServices(router, queue, queueMonitor, upgrade, tls, starts);
     resources.add(router.startListening(services));
     warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
-    startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);
+    startFrontend(services, router, threads.shards(), security);
     resources.add(() -> router.getReplicas().stop(STOP_TIMEOUT));
     startThread("clock-sync", directory.getClockSynchronization()::pollUntilSynchronized);
     startThread("placement", () -> runReplicas(queue, directory, services));
@@ -173,11 +175,9 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void startFrontend(
-      NodeView view,
-      LocalRequests localRequests,
-      List<Shard> shards,
-      @Nullable NodeSecurity security)
+      NodeView view, NodeRouter router, List<Shard> shards, @Nullable NodeSecurity security)
       throws IOException {
+    LocalRequests localRequests = new LocalRequests(self.id(), router);
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             config.getThreadCount(self.id()),
@@ -185,6 +185,9 @@ public final class StorageNode implements AutoCloseable {
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
     LinealClient client = resources.add(createClientBuilder(localRequests, security).connect());
+    AliasSweeper sweeper = router.getAliasService().start(client, view::getExpiryMillis, self.id());
+    Duration sweepInterval = config.settings().getMaxFileAge().dividedBy(SWEEPS_PER_FILE_AGE);
+    startThread("alias-sweep", () -> sweeper.sweepPeriodically(sweepInterval));
     ShardClients shardClients =
         resources.add(
             new ShardClients(shards, client, () -> createClientBuilder(localRequests, security)));

@@ -20,6 +20,7 @@ record Reply(Status status, int affectedCount, byte[] record) {
           INVALID,
           FORBIDDEN,
           NOT_AN_INTEGER,
+          ALIAS_TAKEN,
           OVERFLOW,
           KEY_REUSED,
           KEY_EXPIRED,

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Timelines {
   private final Set<Integer> salvagedSites = new HashSet<>();
   private final Set<Long> versionOffsets = new HashSet<>();
   private boolean loadPending;
+  private BiConsumer<Key, Commit> commitListener = (_, _) -> {};
 
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
@@ -64,9 +66,13 @@ final class Timelines {
                 Limits.MAX_SITE_COUNT, Membership.createInitial(0, SiteSet.ofFirst(siteCount))));
   }
 
+  void setCommitListener(BiConsumer<Key, Commit> listener) {
+    commitListener = listener;
+  }
+
   Write registerWrite(WriteRequest request) {
     Write write = new Write(request);
-    writesById.put(request.writeId(), write);
+    write.earlierVariant = writesById.put(request.writeId(), write);
     return write;
   }
 
@@ -370,12 +376,19 @@ final class Timelines {
                         && (mutation.getVersion() - commit.version.number())
                                 % Membership.VERSION_STEP
                             == 1);
-    Write write = writesById.get(mutation.getWriteId());
+    Write write = findWrite(mutation, previous);
     if (write != null) {
       write.lostVersions.add(mutation.getVersion());
     }
     getTimeline(key).addCommit(createCommit(mutation, previous, write));
     environment.count(Coverage.WRITE_AFTER_TAKEOVER);
+  }
+
+  private @Nullable Write findWrite(Change mutation, Commit previous) {
+    Write write = writesById.get(mutation.getWriteId());
+    return write == null
+        ? null
+        : write.selectVariant(previous.released ? Version.NEVER_EXISTED : previous.version);
   }
 
   private Commit createCommit(Change mutation, Commit previous, @Nullable Write write) {
@@ -438,7 +451,7 @@ final class Timelines {
     } else {
       checkOrder(mutation, previous.version);
     }
-    Write write = writesById.get(mutation.getWriteId());
+    Write write = findWrite(mutation, previous);
     if (write == null) {
       if (!isInherited && !ExpiryChecker.isDelete(mutation, previous.version)) {
         checkDrainMove(mutation, previous.version);
@@ -455,6 +468,7 @@ final class Timelines {
       write.version = mutation.getVersion();
     }
     timeline.extend(createCommit(mutation, previous, write));
+    commitListener.accept(key, timeline.getLatest());
     environment.count(Coverage.MOVE, mutation.getNextMasterSite() == mutation.getOrigin() ? 0 : 1);
   }
 

@@ -47,7 +47,9 @@ record Version(
       }
     }
     // A record whose last field is removed stays present.
-    boolean present = operation != Operation.DELETE && (isPresent || !result.isEmpty());
+    boolean present =
+        operation == Operation.REPLACE
+            || (operation != Operation.DELETE && (isPresent || !result.isEmpty()));
     return new Version(number + 1, nextMasterSite, present, result, affected, expiryMillis);
   }
 

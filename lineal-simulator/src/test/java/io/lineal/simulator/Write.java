@@ -4,6 +4,7 @@ import io.lineal.protocol.WriteRequest;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One client write, across all its attempts. Its deadline is in simulated time. */
 final class Write {
@@ -20,8 +21,23 @@ final class Write {
 
   boolean acknowledged;
 
+  /** I2: an earlier request with the same write ID, and another condition. */
+  @Nullable Write earlierVariant;
+
   Write(WriteRequest request) {
     this.request = request;
+  }
+
+  /** Returns the request with this ID whose condition {@code previous} meets, or else this one. */
+  Write selectVariant(Version previous) {
+    for (Write variant = this; variant != null; variant = variant.earlierVariant) {
+      if (variant.openAttemptCount > 0
+          && !variant.isCommitted()
+          && variant.request.isConditionMet(previous.number(), previous.isPresent())) {
+        return variant;
+      }
+    }
+    return this;
   }
 
   boolean isCommitted() {

@@ -123,9 +123,11 @@ public final class BulkImporter {
         lineNumber);
   }
 
-  private void countRow(long lineNumber, Key key, WriteWindow.Result result) {
+  private void countRow(long lineNumber, Key key, WriteWindow.Result result) throws IOException {
     if (result == WriteWindow.Result.APPLIED) {
       importedCount++;
+    } else if (result == WriteWindow.Result.ALIAS_TAKEN) {
+      decoder.rejectRow(lineNumber, "another record has an alias of this row");
     } else {
       skippedCount++;
       listener.onSkippedRow(lineNumber, key, "skipped, because the key exists or was deleted");

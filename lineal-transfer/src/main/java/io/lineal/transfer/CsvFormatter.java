@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Writes the key, the master site, the encoding, the chosen fields and the expiry time of each
- * record as CSV.
+ * Writes the key, the master site, the encoding, the chosen fields, the expiry time and the aliases
+ * of each record as CSV.
  */
 public final class CsvFormatter implements RowFormatter {
   private static final List<String> LEADING_COLUMNS =
@@ -27,14 +27,17 @@ public final class CsvFormatter implements RowFormatter {
 
   private final List<String> fieldNames;
   private final List<byte[]> encodedNames;
+  private final boolean hasAliasColumn;
   private final ObjectWriter writer;
 
   public CsvFormatter(List<String> fieldNames, char delimiter) {
+    this(fieldNames, delimiter, /* hasAliasColumn= */ false);
+  }
+
+  public CsvFormatter(List<String> fieldNames, char delimiter, boolean hasAliasColumn) {
+    this.hasAliasColumn = hasAliasColumn;
     for (String name : fieldNames) {
-      if (LEADING_COLUMNS.stream().anyMatch(column -> Row.isSameColumn(column, name))
-          || Row.isSameColumn(Row.EXPIRY_TIME, name)
-          || name.isEmpty()
-          || !name.equals(name.strip())) {
+      if (Row.isReservedColumn(name, Row.KEY) || name.isEmpty() || !name.equals(name.strip())) {
         throw new IllegalArgumentException(
             "field '" + name + "' cannot be a CSV column; use JSON Lines");
       }
@@ -52,7 +55,10 @@ public final class CsvFormatter implements RowFormatter {
   @Override
   public byte[] formatHeader() throws IOException {
     return writer.writeValueAsBytes(
-        Stream.of(LEADING_COLUMNS, fieldNames, List.of(Row.EXPIRY_TIME))
+        Stream.of(
+                LEADING_COLUMNS,
+                fieldNames,
+                hasAliasColumn ? List.of(Row.EXPIRY_TIME, Row.ALIASES) : List.of(Row.EXPIRY_TIME))
             .flatMap(List::stream)
             .toArray());
   }
@@ -78,6 +84,12 @@ public final class CsvFormatter implements RowFormatter {
       cells.add(value == null ? "" : escapeCell(value));
     }
     cells.add(Objects.toString(row.expiryTime(), ""));
+    List<String> aliases = record.getAliases();
+    if (hasAliasColumn) {
+      cells.add(aliases.isEmpty() ? "" : JsonLinesFormatter.JSON.writeValueAsString(aliases));
+    } else if (!aliases.isEmpty()) {
+      throw new IOException("the cluster got its first aliases during the export; start it again");
+    }
     return writer.writeValueAsBytes(cells.toArray());
   }
 

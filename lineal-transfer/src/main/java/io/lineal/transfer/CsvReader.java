@@ -147,6 +147,12 @@ public final class CsvReader implements RowReader {
   }
 
   @Override
+  public boolean mayHaveField(String name) {
+    return !Row.isReservedColumn(name, keyColumn)
+        && header.stream().anyMatch(column -> Row.isSameColumn(column, name));
+  }
+
+  @Override
   public long getLineNumber() {
     return cellReader.getLineNumber();
   }

@@ -57,6 +57,10 @@ public final class EventPrinter {
           "removed",
           event.getRemovedNames().stream().map(encoding.getNameEncoding()::encode).toList());
     }
+    List<String> aliases = event.getAliases();
+    if (event.getType() == ChangeEvent.Type.UPDATE && aliases != null) {
+      json.put(Row.ALIASES, aliases);
+    }
     json.put("time", event.getTime().toString());
     json.put("snapshot", event.isSnapshot());
     return json;

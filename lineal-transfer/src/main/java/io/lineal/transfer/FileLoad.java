@@ -6,6 +6,7 @@ import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.alias.AliasChange;
 import io.lineal.transfer.load.BulkLoad;
 import io.lineal.transfer.load.LoadListener;
 import io.lineal.transfer.load.RowSource;
@@ -26,6 +27,10 @@ public final class FileLoad implements LoadListener {
   public interface ReaderFactory {
     RowReader createReader(InputStream input) throws IOException;
   }
+
+  private static final int CHECKED_ROW_COUNT = 1000;
+  private static final String ALIAS_REFUSAL =
+      "a bulk load cannot check that aliases are unique; import rows with aliases without --bulk";
 
   private final LinealClient client;
   private final Path file;
@@ -65,7 +70,8 @@ public final class FileLoad implements LoadListener {
   /** Closes the cluster, loads the rows, and returns once the cluster is open again. */
   public void loadRows() throws IOException, InterruptedException {
     try (InputStream input = Files.newInputStream(file)) {
-      var _ = readerFactory.createReader(input); // A wrong header must not close the cluster.
+      // A wrong header, or a file with aliases, must not close the cluster.
+      checkNoAliases(readerFactory.createReader(input));
     }
     BulkLoad load = new BulkLoad(client, part, this);
     Optional<String> obstacle = load.tryCloseCluster();
@@ -75,6 +81,23 @@ public final class FileLoad implements LoadListener {
               .formatted(obstacle.get()));
     }
     load.loadRows(this::readRows, RestorePhase.FINISHED);
+  }
+
+  private static void checkNoAliases(RowReader reader) throws IOException {
+    for (int rowCount = 0; rowCount < CHECKED_ROW_COUNT; rowCount++) {
+      Row row;
+      try {
+        row = reader.readRow();
+      } catch (IllegalArgumentException | IOException _) {
+        continue; // The load reports it.
+      }
+      if (row == null) {
+        return;
+      }
+      if (!row.aliases().isEmpty()) {
+        throw new IOException("line " + reader.getLineNumber() + ": " + ALIAS_REFUSAL);
+      }
+    }
   }
 
   /** Counts only the rows that this run has sent. */
@@ -107,6 +130,9 @@ public final class FileLoad implements LoadListener {
   }
 
   private static byte[] createRecord(byte[] fields, @Nullable Instant expiryTime, int masterSite) {
+    if (AliasChange.isIn(fields)) {
+      throw new IllegalArgumentException(ALIAS_REFUSAL);
+    }
     byte[] record = RecordFormat.createPresent(fields, masterSite);
     RecordFormat.setImported(record, true);
     return expiryTime == null

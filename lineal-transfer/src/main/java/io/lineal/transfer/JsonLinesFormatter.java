@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** Writes one JSON object per record, with all its fields. */
 public final class JsonLinesFormatter implements RowFormatter {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  static final ObjectMapper JSON = new ObjectMapper();
 
   @Override
   public byte[] formatHeader() {

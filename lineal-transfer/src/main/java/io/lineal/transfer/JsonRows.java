@@ -10,7 +10,9 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -31,8 +33,11 @@ final class JsonRows {
               StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build())
           .build();
 
-  /** The fields, the key, the version, the master site, the encoding and the expiry time. */
-  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 5;
+  /**
+   * The fields, the key, the version, the master site, the encoding, the expiry time and the
+   * aliases.
+   */
+  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 6;
 
   private JsonRows() {}
 
@@ -54,6 +59,24 @@ final class JsonRows {
           e.getLocation() == null ? "" : " near column " + e.getLocation().getColumnNr();
       throw new IllegalArgumentException(
           "invalid JSON" + column + "; expected one object per line", e);
+    }
+  }
+
+  /** Parses the value of {@link Row#ALIASES}, which is JSON in CSV too. */
+  static List<String> parseAliases(String text) {
+    String message = Row.ALIASES + " is invalid; expected a JSON array of strings";
+    List<String> aliases = new ArrayList<>();
+    try (JsonParser parser = JSON.createParser(text)) {
+      boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
+      while (isArray && parser.nextToken() == JsonToken.VALUE_STRING) {
+        aliases.add(parser.getText());
+      }
+      if (!parser.hasToken(JsonToken.END_ARRAY) || parser.nextToken() != null) {
+        throw new IllegalArgumentException(message);
+      }
+      return aliases;
+    } catch (IOException e) {
+      throw new IllegalArgumentException(message, e);
     }
   }
 
@@ -110,7 +133,7 @@ final class JsonRows {
         throw new IllegalArgumentException("'" + name + "' is outside the 'fields' object");
       }
     }
-    return new Row(row.key(), nestedFields, row.masterSite(), row.encoding(), row.expiryTime());
+    return row.withFields(nestedFields);
   }
 
   private static Map<String, String> parseFields(JsonParser parser) throws IOException {

@@ -5,6 +5,7 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.alias.AliasChange;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -15,19 +16,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A record as text, independent of the file format.
  *
  * @param masterSite a site name, or null if the row names none
+ * @param aliases always text, whatever the {@code encoding}
  */
 public record Row(
     String key,
     Map<String, String> fields,
     @Nullable String masterSite,
     RowEncoding encoding,
-    @Nullable Instant expiryTime) {
+    @Nullable Instant expiryTime,
+    List<String> aliases) {
   /** ISO 8601, with an offset such as Z, +01, +0100 or +01:00, as SQL databases export it. */
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()
@@ -41,6 +45,7 @@ public record Row(
   static final String MASTER_SITE = "master_site";
   static final String ENCODING = "lineal_encoding";
   static final String EXPIRY_TIME = "lineal_expires_at";
+  static final String ALIASES = "lineal_aliases";
 
   public static Row fromRecord(
       VersionedRecord record, List<String> siteNames, RowEncoding encoding) {
@@ -54,12 +59,13 @@ public record Row(
         fields,
         SiteNames.getName(siteNames, record.getMasterSite()),
         encoding,
-        record.getExpiryTime());
+        record.getExpiryTime(),
+        record.getAliases());
   }
 
   /**
-   * Takes the key, master site, encoding and expiry time from {@code columns}; the other columns
-   * are fields.
+   * Takes the key, master site, encoding, expiry time and aliases from {@code columns}; the other
+   * columns are fields.
    */
   static Row fromColumns(Map<String, String> columns, String keyColumn) {
     Map<String, String> fields = new LinkedHashMap<>(columns);
@@ -67,6 +73,7 @@ public record Row(
     String masterSite = removeColumn(fields, MASTER_SITE);
     String encoding = removeColumn(fields, ENCODING);
     String expiryTime = removeColumn(fields, EXPIRY_TIME);
+    String aliases = removeColumn(fields, ALIASES);
     if (key == null) {
       throw new IllegalArgumentException("the row has no value for '" + keyColumn + "'");
     }
@@ -75,7 +82,22 @@ public record Row(
         fields,
         masterSite,
         encoding == null ? RowEncoding.TEXT : RowEncoding.parse(encoding),
-        expiryTime == null ? null : parseExpiryTime(expiryTime));
+        expiryTime == null ? null : parseExpiryTime(expiryTime),
+        aliases == null ? List.of() : JsonRows.parseAliases(aliases));
+  }
+
+  Row withFields(Map<String, String> newFields) {
+    return new Row(key, newFields, masterSite, encoding, expiryTime, aliases);
+  }
+
+  Row withAliases(List<String> newAliases) {
+    return new Row(key, fields, masterSite, encoding, expiryTime, newAliases);
+  }
+
+  /** Returns true if a column with {@code name} is no field. */
+  static boolean isReservedColumn(String name, String keyColumn) {
+    return Stream.of(keyColumn, MASTER_SITE, ENCODING, EXPIRY_TIME, ALIASES)
+        .anyMatch(column -> isSameColumn(column, name));
   }
 
   private static Instant parseExpiryTime(String text) {
@@ -102,6 +124,9 @@ public record Row(
     if (expiryTime != null) {
       json.put(EXPIRY_TIME, expiryTime.toString());
     }
+    if (!aliases.isEmpty()) {
+      json.put(ALIASES, aliases);
+    }
     json.put(JsonRows.FIELDS, fields);
     return json;
   }
@@ -117,13 +142,17 @@ public record Row(
    * but no read of that one would find the record.
    */
   void checkKeyIsTrimmed() {
-    if (!key.isEmpty()
-        && (isInvisible(key.charAt(0)) || isInvisible(key.charAt(key.length() - 1)))) {
+    if (!isTrimmed(key)) {
       throw new IllegalArgumentException(
           "the key starts or ends with a space or another invisible character; remove it, or set "
               + ENCODING
               + " to text to keep it");
     }
+  }
+
+  static boolean isTrimmed(String text) {
+    return text.isEmpty()
+        || !(isInvisible(text.charAt(0)) || isInvisible(text.charAt(text.length() - 1)));
   }
 
   private static boolean isInvisible(char character) {
@@ -136,6 +165,7 @@ public record Row(
     return Key.wrap(encoding.decode(key, "the key"));
   }
 
+  /** Returns the fields of the row's write, which include its {@link AliasChange}. */
   byte[] encodeFields() {
     FieldsBuilder builder = new FieldsBuilder();
     fields.forEach(
@@ -143,7 +173,8 @@ public record Row(
             builder.set(
                 encoding.getNameEncoding().decode(name, "a field name"),
                 encoding.decode(value, "a field value")));
-    return builder.build();
+    byte[] encoded = builder.build();
+    return aliases.isEmpty() ? encoded : new AliasChange(aliases, List.of()).addTo(encoded);
   }
 
   private static @Nullable String removeColumn(Map<String, String> columns, String name) {

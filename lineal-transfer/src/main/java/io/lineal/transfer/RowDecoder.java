@@ -3,6 +3,7 @@ package io.lineal.transfer;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.alias.Aliases;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
@@ -51,9 +52,12 @@ final class RowDecoder {
       Row row = reader.readRow();
       long lineNumber = reader.getLineNumber();
       if (row != null && lineNumber >= settings.startLine()) {
+        Key key = row.decodeKey();
+        byte[] fields = row.encodeFields();
+        Aliases.checkNotReserved(key, fields);
         handler.handleRow(
-            row.decodeKey(),
-            row.encodeFields(),
+            key,
+            fields,
             row.expiryTime(),
             selectMasterSite(row.masterSite(), lineNumber),
             lineNumber);
@@ -96,7 +100,7 @@ final class RowDecoder {
     return settings.defaultMasterSite();
   }
 
-  private void rejectRow(long lineNumber, String cause) throws IOException {
+  void rejectRow(long lineNumber, String cause) throws IOException {
     listener.onRejectedRow(lineNumber, cause);
     if (++rejectedCount > settings.maxRejectedCount()) {
       throw new IOException("more than " + settings.maxRejectedCount() + " rows are invalid");

@@ -21,6 +21,11 @@ public interface RowReader {
     return null;
   }
 
+  /** Returns false if a header shows that no row has a field from the column {@code name}. */
+  default boolean mayHaveField(String name) {
+    return true;
+  }
+
   /** Returns true if several rows may start on one line. */
   default boolean mayShareLines() {
     return false;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.client.AliasTakenException;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
@@ -14,8 +15,9 @@ import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.alias.AliasChange;
+import io.lineal.protocol.alias.ReservedField;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -53,6 +55,7 @@ public final class WriteWindow {
   public enum Result {
     APPLIED,
     CONDITION_FAILED,
+    ALIAS_TAKEN,
     /** The condition failed after an attempt of unknown outcome, and the record is unreadable. */
     UNKNOWN
   }
@@ -117,6 +120,9 @@ public final class WriteWindow {
                     ? compareRecord(key, write)
                     : completedFuture(Result.CONDITION_FAILED);
               }
+              if (cause instanceof AliasTakenException) {
+                return completedFuture(Result.ALIAS_TAKEN);
+              }
               if (isTemporaryOverload(cause)) {
                 return retryWrite(key, write, retryCount, mayBeApplied, OVERLOAD_BACKOFF_MILLIS);
               }
@@ -141,12 +147,10 @@ public final class WriteWindow {
   }
 
   private static boolean hasFields(VersionedRecord record, byte[] fields) {
-    if (!record.isPresent()) {
-      return false;
-    }
-    byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
-    return Arrays.equals(
-        encoding, RecordFormat.HEADER_BYTES, encoding.length, fields, 0, fields.length);
+    return record.isPresent()
+        && record.getAliases().equals(AliasChange.parse(fields).added())
+        && Arrays.equals(
+            record.encodeFields(), ReservedField.ALIAS_CHANGE.copyOtherFields(fields, 0).build());
   }
 
   private CompletableFuture<Result> retryWrite(

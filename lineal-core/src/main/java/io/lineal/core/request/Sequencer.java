@@ -145,7 +145,7 @@ final class Sequencer {
     }
     byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
     boolean omitsValues = pending == null && WriteEffect.canOmitValues(write, header);
-    if (WriteEffect.isConditionMet(write, header)
+    if (write.isConditionMet(header)
         && !admission.admitOrEnqueue(call, write, /* hasPendingWrite= */ pending != null)) {
       return;
     }

@@ -117,19 +117,12 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     };
   }
 
-  static boolean isConditionMet(WriteRequest write, byte[] header) {
-    return write.isConditionMet(
-            RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0))
-        || (write.condition() == WriteRequest.IF_NEW_OR_IMPORTED
-            && RecordFormat.isImported(header));
-  }
-
   /** Returns false if {@link #evaluate} reads only the header of the previous record. */
   static boolean needsFields(WriteRequest write, byte[] header) {
     boolean keepsFields = write.operation().isPartial() || write.operation() == Operation.MOVE;
     return RecordFormat.hasExpiry(header, 0)
         || write.condition() == WriteRequest.IF_RESTORING_CHANGES
-        || (keepsFields && isConditionMet(write, header));
+        || (keepsFields && write.isConditionMet(header));
   }
 
   boolean isPresent() {
@@ -160,7 +153,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
   }
 
   private static boolean failsCondition(WriteRequest write, byte[] previous) {
-    return !isConditionMet(write, previous)
+    return !write.isConditionMet(previous)
         || (write.condition() == WriteRequest.IF_TYPE_KEPT && extendsString(write, previous));
   }
 

@@ -7,6 +7,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
 import io.lineal.protocol.FieldCursor;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 
 /** Converts the events of a feed to JSON. */
@@ -39,6 +40,10 @@ record EventJson(NodeContext node) {
         generator.writeString(encoding.encode(name, 0, name.length));
       }
       generator.writeEndArray();
+      if (List.of().equals(event.getAliases())) {
+        generator.writeArrayFieldStart("aliases"); // The record omits an empty list.
+        generator.writeEndArray();
+      }
     }
     if (encoding == TextEncoding.BASE64) {
       generator.writeStringField("encoding", "base64");

@@ -1,6 +1,7 @@
 package io.lineal.frontend.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
@@ -39,6 +40,19 @@ record Parameters(Map<String, List<String>> values, String rawQuery) {
       throw createProblem("parameter " + name + " is repeated; expected one value");
     }
     return occurrences == null ? null : occurrences.getFirst();
+  }
+
+  /** Returns the values of a repeatable parameter, as UTF-8. */
+  List<String> getTexts(String name) {
+    List<String> occurrences = values.get(name);
+    return occurrences == null
+        ? List.of()
+        : occurrences.stream().map(Parameters::decodeUtf8).toList();
+  }
+
+  /** Decodes {@code bytes}, which has one character for each byte. */
+  static String decodeUtf8(String bytes) {
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
   }
 
   long getNumber(String name, long defaultValue, long min, long max) {

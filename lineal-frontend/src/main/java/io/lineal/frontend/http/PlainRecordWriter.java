@@ -19,13 +19,15 @@ final class PlainRecordWriter {
   private PlainRecordWriter() {}
 
   /**
-   * Returns null if {@code record} has no field, an expiry time, or a byte that is not plain text.
+   * Returns null if {@code record} has no field, an expiry time, aliases, or a byte that is not
+   * plain text.
    */
   static byte @Nullable [] tryEncodeRecord(VersionedRecord record, String masterSite) {
     byte[] key = record.getKey().getBytes();
     int fieldsLength = computeFieldsLength(record);
     if (fieldsLength <= 0
         || record.getExpiryTime() != null
+        || !record.getAliases().isEmpty()
         || !PlainText.isPlain(key)
         || !PlainText.isPlain(masterSite.getBytes(UTF_8))) {
       return null;

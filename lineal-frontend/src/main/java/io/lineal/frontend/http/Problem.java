@@ -72,7 +72,8 @@ final class Problem extends RuntimeException {
           case TOO_LARGE -> REQUEST_ENTITY_TOO_LARGE;
           case INVALID -> BAD_REQUEST;
           case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
-          case NOT_AN_INTEGER, OVERFLOW, VERSION_NOT_FOUND -> HttpResponseStatus.CONFLICT;
+          case NOT_AN_INTEGER, OVERFLOW, VERSION_NOT_FOUND, ALIAS_TAKEN ->
+              HttpResponseStatus.CONFLICT;
           default -> SERVICE_UNAVAILABLE;
         };
     return new Problem(status, refusal.getStatus().name().toLowerCase(Locale.ROOT), detail);

@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
 import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
+import io.lineal.client.AliasTakenException;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.VersionedRecord;
@@ -23,10 +24,12 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that read or write one record. */
@@ -38,17 +41,29 @@ record RecordEndpoints(NodeContext node, RecordService records) {
   private static final List<String> WRITE_NAMES =
       List.of("sites", "timeout_ms", "encoding", "name_encoding", "ttl_seconds", "ttl_if");
 
+  private static final List<String> PUT_NAMES = addName(WRITE_NAMES, "alias");
+  private static final List<String> PATCH_NAMES = addName(PUT_NAMES, "remove_alias");
+
+  private static List<String> addName(List<String> names, String name) {
+    return Stream.concat(names.stream(), Stream.of(name)).toList();
+  }
+
   void addRoutes(EndpointDispatcher dispatcher) {
+    dispatcher.addRoute(
+        GET,
+        "/v1/aliases/" + EndpointDispatcher.KEY,
+        Parameters.READ_NAMES.stream().filter(name -> !name.equals("min_version")).toList(),
+        this::readByAlias);
     dispatcher.addRoute(GET, PATH, Parameters.READ_NAMES, this::readRecord);
     dispatcher.addRoute(
         PUT,
         PATH,
-        WRITE_NAMES,
+        PUT_NAMES,
         request -> writeRecord(request, Write.replace(readFields(request, false))));
     dispatcher.addRoute(
         PATCH,
         PATH,
-        WRITE_NAMES,
+        PATCH_NAMES,
         request -> writeRecord(request, Write.update(readFields(request, true))));
     dispatcher.addRoute(
         DELETE, PATH, DELETE_NAMES, request -> writeRecord(request, Write.delete()));
@@ -90,12 +105,29 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     return FieldCursor.atOnlyField(fields, 0);
   }
 
+  private ReadRenderer createRenderer(ApiRequest request, HttpHeaders conditions) {
+    return new ReadRenderer(
+        request, new RecordJson(node, request.parameters()), Conditions.parse(conditions));
+  }
+
+  private CompletableFuture<Response> readByAlias(ApiRequest request) {
+    // The alias may have passed to another record with the same version, so no tag validates it.
+    ReadRenderer renderer = createRenderer(request, EmptyHttpHeaders.INSTANCE);
+    return records
+        .readByAlias(
+            request.caller(),
+            Parameters.decodeUtf8(request.keyText()),
+            request.parameters().getReadOptions(),
+            request.session())
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () -> new Problem(NOT_FOUND, "not_found", "no record has the alias")))
+        .thenCompose(renderer);
+  }
+
   private CompletableFuture<Response> readRecord(ApiRequest request) {
-    ReadRenderer renderer =
-        new ReadRenderer(
-            request,
-            new RecordJson(node, request.parameters()),
-            Conditions.parse(request.message().head().headers()));
+    ReadRenderer renderer = createRenderer(request, request.message().head().headers());
     return records
         .read(
             request.caller(),
@@ -169,6 +201,8 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     Write write =
         Conditions.parse(request.message().head().headers())
             .applyTo(change)
+            .withAliases(parameters.getTexts("alias"))
+            .withoutAliases(parameters.getTexts("remove_alias"))
             .withExpiry(parameters.getExpiryChange())
             .withTimeout(parameters.getTimeout());
     if (parameters.getText("sites") != null) {
@@ -211,6 +245,10 @@ record RecordEndpoints(NodeContext node, RecordService records) {
       return createConditionProblem(String.valueOf(mismatch.getMessage()))
           .toResponse(json.describeVersion(key, mismatch.getVersion(), mismatch.getMasterSite()))
           .withVersion(mismatch.getVersion());
+    }
+    if (LinealException.unwrap(failure) instanceof AliasTakenException taken) {
+      return Problem.from(taken)
+          .toResponse(generator -> generator.writeStringField("alias", taken.getAlias()));
     }
     return Problem.from(failure).toResponse();
   }

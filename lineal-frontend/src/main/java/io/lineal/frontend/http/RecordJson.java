@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Converts records to and from JSON, in the encodings that a request selects. */
@@ -63,6 +64,11 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
     Instant expiryTime = record.getExpiryTime();
     if (expiryTime != null) {
       generator.writeStringField("expires_at", expiryTime.toString());
+    }
+    List<String> aliases = record.getAliases();
+    if (!aliases.isEmpty()) {
+      generator.writeFieldName("aliases");
+      generator.writeArray(aliases.toArray(String[]::new), 0, aliases.size());
     }
     if (record.isPresent()) {
       generator.writeObjectFieldStart("fields");

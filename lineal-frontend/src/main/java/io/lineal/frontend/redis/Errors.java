@@ -1,5 +1,6 @@
 package io.lineal.frontend.redis;
 
+import io.lineal.client.AliasTakenException;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
@@ -22,6 +23,7 @@ final class Errors {
     Throwable cause = LinealException.unwrap(failure);
     return switch (cause) {
       case ConditionFailedException mismatch -> Reply.error("MISMATCH " + mismatch.getVersion());
+      case AliasTakenException taken -> Reply.error("ALIASTAKEN " + taken.getAlias());
       case UnknownOutcomeException _ -> Reply.error("UNKNOWN " + cause.getMessage());
       case AuthenticationException _ -> Reply.error("NOAUTH " + cause.getMessage());
       case AuthorizationException _ -> Reply.error("NOPERM " + cause.getMessage());

@@ -9,6 +9,7 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.alias.Aliases;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +109,7 @@ record ReadCommands(RecordService records) {
   }
 
   /** Parses {@code [ANY | MONOTONIC | LATEST] [ATLEAST version]}. */
-  private static ReadOptions parseReadOptions(Invocation call) {
+  static ReadOptions parseReadOptions(Invocation call) {
     int wordCount = call.getWordCount();
     boolean hasMinVersion = wordCount >= 4 && call.getKeyword(wordCount - 2).equals("ATLEAST");
     int levelWordCount = wordCount - (hasMinVersion ? 4 : 2);
@@ -136,6 +137,7 @@ record ReadCommands(RecordService records) {
   static int countFields(VersionedRecord record) {
     return record.isPresent()
         ? FieldsFormat.getCount(record.getEncoding(), RecordFormat.HEADER_BYTES)
+            - (Aliases.hasAliases(record.getEncoding()) ? 1 : 0)
         : 0;
   }
 
@@ -160,16 +162,15 @@ record ReadCommands(RecordService records) {
     return Reply.array(values);
   }
 
-  private static void writeList(
-      RespWriter writer, VersionedRecord record, boolean names, boolean values) {
+  static void writeList(RespWriter writer, VersionedRecord record, boolean names, boolean values) {
     writer.writeArrayHeader(countFields(record) * (names && values ? 2 : 1));
     writeFields(writer, record, names, values);
   }
 
   private static void writeFields(
       RespWriter writer, VersionedRecord record, boolean names, boolean values) {
-    byte[] bytes = record.getEncoding();
     for (FieldCursor field = record.createCursor(); field.next(); ) {
+      byte[] bytes = field.getArray();
       if (names) {
         writer.writeBulk(bytes, field.getNameOffset(), field.getNameLength());
       }

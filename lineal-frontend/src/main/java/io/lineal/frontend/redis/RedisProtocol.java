@@ -55,6 +55,7 @@ public final class RedisProtocol implements Listener.Protocol {
     this.largeCommands = largeCommands;
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
+    new AliasCommands(records).addTo(commands);
     new WriteCommands(records, node::countSites).addTo(commands);
     new RedisScanCommand(records, slots, coverage).addTo(commands);
     new StringCommands(records).addTo(commands);

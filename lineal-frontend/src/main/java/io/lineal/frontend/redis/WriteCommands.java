@@ -11,6 +11,7 @@ import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.frontend.service.WriteDeadline;
 import io.lineal.protocol.FieldsBuilder;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,8 @@ import java.util.function.IntSupplier;
 
 /** The commands that write. */
 record WriteCommands(RecordService records, IntSupplier siteCounter) {
+  private static final List<String> ALIAS_OPTIONS = List.of("ALIAS", "UNALIAS");
+
   void addTo(CommandTable table) {
     table.addWrite(
         "HSET",
@@ -85,22 +88,28 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     }
     if (fieldsIndex >= call.getWordCount()) {
       throw Invocation.createSyntaxError(
-          "expected [IFVERSION version] [SITES n] [DEADLINE time [ID id]] FIELDS field value ...");
+          "expected [IFVERSION version] [SITES n] [ALIAS alias ...] [UNALIAS alias ...] [DEADLINE time [ID id]] FIELDS field value ...");
     }
-    Write write = parseUpdate(call, fieldsIndex + 1);
+    boolean hasFields = fieldsIndex + 1 < call.getWordCount();
+    Write write = hasFields ? parseUpdate(call, fieldsIndex + 1) : Write.update(Map.of());
     Map<String, Integer> valueIndexes = new HashMap<>();
     for (int index = 2; index < fieldsIndex; index += 2) {
       String option = call.getKeyword(index);
-      if (valueIndexes.put(option, index + 1) != null) {
+      if (valueIndexes.put(option, index + 1) != null && !ALIAS_OPTIONS.contains(option)) {
         throw Invocation.createSyntaxError("option " + option + " is repeated");
       }
       write =
           switch (option) {
             case "IFVERSION" -> write.ifVersion(call.getInteger(index + 1));
+            case "ALIAS" -> write.withAliases(call.getText(index + 1));
+            case "UNALIAS" -> write.withoutAliases(call.getText(index + 1));
             case "SITES" -> write.withSiteCount(parseSiteCount(call, index + 1));
             case "DEADLINE", "ID" -> write;
             default -> throw Invocation.createSyntaxError("unknown option " + option);
           };
+    }
+    if (!hasFields && Collections.disjoint(ALIAS_OPTIONS, valueIndexes.keySet())) {
+      throw Invocation.createArityError(call.getKeyword(0));
     }
     Integer deadlineIndex = valueIndexes.get("DEADLINE");
     Integer idIndex = valueIndexes.get("ID");

@@ -24,7 +24,7 @@ public record Caller(
   VersionedRecord admitRecord(VersionedRecord record) {
     byte[] encoding = record.getEncoding();
     results.reserveBytes(encoding.length);
-    return policy.hasHiddenFields()
+    return policy.mayHideParts(encoding, encoding.length)
         ? new VersionedRecord(
             record.getKey(),
             policy.removeHiddenFields(encoding, encoding.length),

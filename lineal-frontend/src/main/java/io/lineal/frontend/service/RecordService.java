@@ -3,6 +3,7 @@ package io.lineal.frontend.service;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.lineal.client.AliasReader;
 import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
@@ -30,6 +31,7 @@ import io.lineal.security.KeyScope;
 import io.lineal.security.RateMeter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
@@ -80,6 +82,13 @@ public final class RecordService {
       read = startSessionRead(caller, key, requested, session, nowNanos, timeoutNanos);
     }
     return read.handle(new ReadCompletion(timers, caller, nowNanos, read.isDone()));
+  }
+
+  /** Each of the two reads is checked and counted as by {@link #read}. */
+  public CompletableFuture<Optional<VersionedRecord>> readByAlias(
+      Caller caller, String alias, ReadOptions options, @Nullable Session session) {
+    AliasReader reader = (key, step, stepSession) -> read(caller, key, step, stepSession);
+    return reader.findRecord(alias, options, session);
   }
 
   private static boolean exceedsRate(Caller caller, RateMeter meter, long nowNanos) {

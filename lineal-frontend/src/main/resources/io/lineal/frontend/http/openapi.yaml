@@ -41,8 +41,9 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: replaceRecord
-      summary: Replace all fields
+      summary: Replace all fields and aliases
       parameters:
+        - $ref: "#/components/parameters/Alias"
         - $ref: "#/components/parameters/Sites"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
@@ -61,6 +62,11 @@ paths:
       operationId: updateRecord
       summary: Set fields and remove those that are null, atomically
       parameters:
+        - $ref: "#/components/parameters/Alias"
+        - name: remove_alias
+          in: query
+          description: An alias to remove. Repeatable.
+          schema: {$ref: "#/components/schemas/Aliases"}
         - $ref: "#/components/parameters/Sites"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
@@ -79,6 +85,23 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Sites"
       responses: *writeResponses
+  /v1/aliases/{alias}:
+    get:
+      operationId: getRecordByAlias
+      summary: Read the record that has an alias. Conditional headers are ignored
+      parameters:
+        - {name: alias, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/Fields"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/NameEncoding"
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        "404": {$ref: "#/components/responses/Problem"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/move/{key}:
     post:
       operationId: moveRecord
@@ -364,6 +387,11 @@ components:
         Required by a secured cluster, except under /health. The answer is 401 without a valid
         token, and 403 if its identity lacks a right.
   parameters:
+    Alias:
+      name: alias
+      in: query
+      description: An alias to add. Repeatable. If another record has it, the status is 409, with the code alias_taken.
+      schema: {$ref: "#/components/schemas/Aliases"}
     Scope:
       name: scope
       in: query
@@ -469,6 +497,10 @@ components:
       description: The write was applied once or not at all.
       content: *problemContent
   schemas:
+    Aliases:
+      type: array
+      maxItems: 16
+      items: {type: string, minLength: 1, maxLength: 512}
     Fields:
       type: object
       maxProperties: 1024
@@ -482,6 +514,7 @@ components:
         version: {type: integer, format: int64}
         master_site: {type: string}
         expires_at: {type: string, format: date-time, description: Absent if the record does not expire.}
+        aliases: {$ref: "#/components/schemas/Aliases"}
         fields: {$ref: "#/components/schemas/Fields"}
         value: {type: integer, format: int64, description: The result of an increment.}
         changed: {type: boolean, description: Whether a set-if-absent has set its field.}
@@ -516,6 +549,7 @@ components:
       type: object
       required: [title, status, code, detail]
       properties:
+        alias: {type: string, description: For alias_taken.}
         title: {type: string}
         status: {type: integer}
         code: {type: string}

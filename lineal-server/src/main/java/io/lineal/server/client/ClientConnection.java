@@ -13,6 +13,7 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
@@ -31,6 +32,7 @@ import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.Principal;
+import io.lineal.server.alias.AliasService;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
@@ -269,6 +271,8 @@ final class ClientConnection extends AcceptedConnection implements Responder, Id
     ReplicaRunner replica = service.findReplica(request.key().getSlot());
     if (replica == null || !isClusterAccepted()) {
       refuseRequest(request, Status.NOT_LEADER, responder);
+    } else if (AliasService.changesAliases(request)) {
+      service.getAliasService().submitWrite((WriteRequest) request, shard, responder);
     } else if (replica.getShard() == shard) {
       replica.handleRequest(request, responder);
     } else if (handOffBytes > MAX_HAND_OFF_BYTES

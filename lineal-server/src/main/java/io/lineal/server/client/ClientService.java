@@ -4,6 +4,7 @@ import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
+import io.lineal.server.alias.AliasService;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,8 @@ public interface ClientService {
   @Nullable ReplicaRunner findReplica(int slot);
 
   Topology getTopology();
+
+  AliasService getAliasService();
 
   /** Returns the cluster's rules, which those of an identity override. */
   ConsistencyRules getConsistency();

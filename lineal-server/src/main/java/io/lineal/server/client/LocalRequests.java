@@ -12,6 +12,7 @@ import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.security.Principal;
+import io.lineal.server.alias.AliasService;
 import io.lineal.server.net.Shard;
 import io.lineal.server.replica.ReplicaRunner;
 import java.util.Arrays;
@@ -60,6 +61,10 @@ public final class LocalRequests implements LocalNode {
       return;
     }
     Shard shard = replica.getShard();
+    if (AliasService.changesAliases(request)) {
+      service.getAliasService().submitWrite((WriteRequest) request, shard, responder);
+      return;
+    }
     Responder target = request instanceof WriteRequest ? deferReply(shard, responder) : responder;
     shard.executeUnlessShutDown(() -> replica.handleRequest(request, target));
   }

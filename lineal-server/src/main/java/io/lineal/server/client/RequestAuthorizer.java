@@ -19,10 +19,14 @@ import java.util.function.Consumer;
 record RequestAuthorizer(Principal principal) {
   /** Returns what passes a reply to {@code target} without the fields that {@code policy} hides. */
   static Responder filterReply(AccessPolicy policy, Responder target) {
-    if (!policy.hasHiddenFields()) {
+    if (!policy.isRestricted()) {
       return target;
     }
     return (requestId, status, affectedCount, record, recordLength) -> {
+      if (!policy.mayHideParts(record, recordLength)) {
+        target.respond(requestId, status, affectedCount, record, recordLength);
+        return;
+      }
       byte[] visible = policy.removeHiddenFields(record, recordLength);
       target.respond(requestId, status, affectedCount, visible, visible.length);
     };

@@ -1,0 +1,2 @@
+/** Runs the alias protocol of {@link io.lineal.alias} on a storage node. */
+package io.lineal.server.alias;
