@@ -1,16 +1,26 @@
 """The tables of restarts and of catch-ups, which are found in the samples."""
 
 import math
+from dataclasses import dataclass
 
 from plan import GENERATOR, QUEUE, STORAGE
 from results import HostResults, Results, compute_percentile, print_table
 from sampler import Sample
 
 CAUGHT_UP_LAG_MS = 1000
-MIN_EPISODE_SECONDS = 10
+MIN_CUT_SECONDS = 10
 MAX_GAP_SECONDS = 10
 QUEUE_COPY_COUNT = 3
 SECONDS_AFTER_RESTART = 30
+
+
+@dataclass(frozen=True)
+class Outage:
+    """One node's, from its last sample until its restart."""
+
+    host_results: HostResults
+    down_time: float
+    restart_time: float
 
 
 def print_restarts(results: Results, job: str, start_time: float, end_time: float) -> None:
@@ -18,23 +28,27 @@ def print_restarts(results: Results, job: str, start_time: float, end_time: floa
         line for each in results.list_hosts(GENERATOR) for line in each.timelines.get(job, []) if "errors" in line
     ]
     rows = []
-    for each in results.hosts:
-        for restart_time in (time for time in each.start_times[1:] if start_time <= time <= end_time):
-            alive_times = [sample["time"] for sample in each.samples if "resident_bytes" in sample]
-            down_time = max((time for time in alive_times if time < restart_time), default=restart_time)
-            affected = [line for line in seconds if down_time <= line["time"] <= restart_time + SECONDS_AFTER_RESTART]
-            is_storage = each.host.role == STORAGE
-            rows.append(
-                [
-                    each.host.name,
-                    f"{down_time - start_time:.0f}",
-                    f"{restart_time - start_time:.0f}",
-                    f"{each.find_ready_time(restart_time) - restart_time:.0f}" if is_storage else "",
-                    f"{sum(line['errors'] for line in affected):,}",
-                    *(_format_slowest(affected, name) for name in ("local_read", "at_master", "remote_write")),
-                ]
-            )
-    header = ["Node", "Last seen, s", "Restarted, s", "Ready after, s", f"Errors until {SECONDS_AFTER_RESTART} s later"]
+    for outages in _group_overlapping_outages(_list_outages(results, start_time, end_time)):
+        down_time, restart_time = outages[0].down_time, max(outage.restart_time for outage in outages)
+        affected = [line for line in seconds if down_time <= line["time"] <= restart_time + SECONDS_AFTER_RESTART]
+        ready_seconds = [
+            outage.host_results.find_ready_time(outage.restart_time) - outage.restart_time
+            for outage in outages
+            if outage.host_results.host.role == STORAGE
+        ]
+        errors = sorted(_count_errors(each, job, down_time, restart_time) for each in results.list_hosts(GENERATOR))
+        rows.append(
+            [
+                outages[0].host_results.host.name + (f" and {len(outages) - 1} more" if len(outages) > 1 else ""),
+                f"{down_time - start_time:.0f}",
+                f"{restart_time - start_time:.0f}",
+                f"{max(ready_seconds):.0f}" if ready_seconds else "",
+                f"{sum(errors):,}; {errors[-1]:,}",
+                *(_format_slowest(affected, name) for name in ("local_read", "at_master", "remote_write")),
+            ]
+        )
+    header = ["Nodes", "Last seen, s", "Restarted, s", "Ready after, s"]
+    header.append(f"Errors until {SECONDS_AFTER_RESTART} s later; of one generator")
     print_table([*header, "Slowest local read, ms", "At the master", "Remote write, beyond its round trip"], rows)
 
 
@@ -43,11 +57,38 @@ def print_catch_ups(results: Results, start_time: float, end_time: float) -> Non
     for site in results.plan.list_sites():
         hosts = results.list_hosts(STORAGE, site)
         for first_time, last_time in _list_episodes(hosts):
-            if last_time - first_time >= MIN_EPISODE_SECONDS and start_time <= first_time <= end_time:
-                figures = _describe_catch_up(results, hosts, first_time, last_time)
+            heal_time = _find_heal_time(hosts, first_time, last_time)
+            if heal_time - first_time >= MIN_CUT_SECONDS and start_time <= first_time <= end_time:
+                figures = _describe_catch_up(results, hosts, (first_time, heal_time, last_time))
                 rows.append([site, f"{first_time - start_time:.0f}", *figures])
     header = ["Site", "Behind from, s", "Cut for, s", "Peak lag, s", "Peak backlog, messages", "Copies"]
     print_table([*header, "Caught up after the heal: half; 90%; last node, s", "Limit", "Last node"], rows)
+
+
+def _list_outages(results: Results, start_time: float, end_time: float) -> list[Outage]:
+    outages = []
+    for each in results.hosts:
+        alive_times = [sample["time"] for sample in each.samples if "resident_bytes" in sample]
+        for restart_time in (time for time in each.start_times[1:] if start_time <= time <= end_time):
+            down_time = max((time for time in alive_times if time < restart_time), default=restart_time)
+            outages.append(Outage(each, down_time, restart_time))
+    return outages
+
+
+def _group_overlapping_outages(outages: list[Outage]) -> list[list[Outage]]:
+    groups: list[list[Outage]] = []
+    for outage in sorted(outages, key=lambda outage: outage.down_time):
+        if not groups or all(earlier.restart_time < outage.down_time for earlier in groups[-1]):
+            groups.append([])
+        groups[-1].append(outage)
+    return groups
+
+
+def _count_errors(generator: HostResults, job: str, down_time: float, restart_time: float) -> int:
+    lines = generator.timelines.get(job, [])
+    return sum(
+        line.get("errors", 0) for line in lines if down_time <= line["time"] <= restart_time + SECONDS_AFTER_RESTART
+    )
 
 
 def _format_slowest(seconds: list[Sample], latency_class: str) -> str:
@@ -73,14 +114,22 @@ def _list_episodes(hosts: list[HostResults]) -> list[tuple[float, float]]:
     return episodes
 
 
-def _describe_catch_up(results: Results, hosts: list[HostResults], first_time: float, last_time: float) -> list[str]:
+def _find_heal_time(hosts: list[HostResults], first_time: float, last_time: float) -> float:
+    """A node that restarted or led nothing was cut only briefly, so the heal is the median node's."""
+    cut_times_by_host = (
+        [
+            sample["time"]
+            for sample in each.samples
+            if sample.get("unreachable_count") and first_time <= sample["time"] <= last_time
+        ]
+        for each in hosts
+    )
+    return compute_percentile((max(times, default=first_time) for times in cut_times_by_host), 50)
+
+
+def _describe_catch_up(results: Results, hosts: list[HostResults], times: tuple[float, float, float]) -> list[str]:
+    first_time, heal_time, last_time = times
     usages = {each.host.name: usage for each in hosts if (usage := each.select_usage(first_time, last_time + 1))}
-    last_cut_times = [
-        max((sample["time"] for sample in usage.samples if sample.get("unreachable_count")), default=first_time)
-        for usage in usages.values()
-    ]
-    # A node that restarted or led nothing was cut only briefly, so the heal is the median.
-    heal_time = compute_percentile(last_cut_times, 50)
     durations = {name: _find_caught_up_time(usage.samples, heal_time) - heal_time for name, usage in usages.items()}
     message_count = sum(max(usage.list_values("lag_messages"), default=0) for usage in usages.values())
     limits = results.plan.limits
