@@ -17,6 +17,7 @@
 
   <modules>
     <module>lineal-files</module>
+    <module>lineal-encryption</module>
     <module>lineal-net</module>
     <module>lineal-protocol</module>
     <module>lineal-client</module>
@@ -163,6 +164,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-encryption</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -111,6 +111,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 ## Security and bad input
 
 - [Security](security.md)
+- [Encryption at rest](encryption.md)
 - [Addresses are hints, identities are checked](identities-and-addresses.md)
 - [Private data files](private-files.md)
 - [Malformed messages between storage nodes](malformed-peer-messages.md)

@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-encryption</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-status</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,7 @@
 package io.lineal.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.lineal.client.BoundedFeed;
 import io.lineal.client.ChangeBatch;
@@ -8,6 +9,7 @@ import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Status;
 import io.lineal.transfer.load.RestoreAdmin;
@@ -31,6 +33,7 @@ public final class Backup {
   private final LinealClient client;
   private final BackupDirectory root;
   private final @Nullable BackupPart part;
+  private final @Nullable MasterKey masterKey;
   private final List<Integer> partitions;
 
   /** The directory of the chain: {@code root}, or that of the part. */
@@ -52,12 +55,19 @@ public final class Backup {
 
   /** {@code onProgress} receives the number of events written so far. */
   public Backup(LinealClient client, Path directory, LongConsumer onProgress) {
-    this(client, directory, /* part= */ null, onProgress);
+    this(client, directory, /* part= */ null, /* masterKey= */ null, onProgress);
   }
 
-  /** Backs up only the partitions of {@code part}, unless that is null. */
+  /**
+   * Backs up only the partitions of {@code part}, unless that is null. A null {@code masterKey}
+   * means plaintext.
+   */
   public Backup(
-      LinealClient client, Path directory, @Nullable BackupPart part, LongConsumer onProgress) {
+      LinealClient client,
+      Path directory,
+      @Nullable BackupPart part,
+      @Nullable MasterKey masterKey,
+      LongConsumer onProgress) {
     int partitionCount = client.getAdmin().getPartitionCount();
     if (part != null && part.count() > partitionCount) {
       throw new IllegalArgumentException(
@@ -67,6 +77,7 @@ public final class Backup {
     this.client = client;
     this.root = new BackupDirectory(directory);
     this.part = part;
+    this.masterKey = masterKey;
     this.partitions = IncrementManifest.listPartitions(part, partitionCount);
     this.directory = part == null ? root : root.getPartDirectory(part.index(), part.count());
     this.onProgress = onProgress;
@@ -111,6 +122,18 @@ public final class Backup {
             "the last increment is older than storage.tombstone_retention, or has writes that were lost with a site");
       }
     }
+  }
+
+  /** Returns the IDs of the increments' master keys, with {@code none} for plaintext. */
+  public List<String> listMasterKeys() throws IOException {
+    return directory.readIntactManifests().stream()
+        .map(
+            increment ->
+                requireNonNullElse(
+                    increment.manifest().masterKey(), MasterKey.formatId(MasterKey.NO_KEY_ID)))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Runs before the part's directory is created, which would make a mixed backup unusable. */
@@ -203,6 +226,10 @@ public final class Backup {
         part != null
             || (previous != null && previous.isCompressed())
             || new RestoreAdmin(client.getAdmin()).fetchFormatLevel() == FormatLevel.CURRENT;
+    if (masterKey != null && !isCompressed) {
+      throw new IOException(
+          "an encrypted backup needs `upgrade finalize`, because 0.2.1 cannot restore it");
+    }
     FeedPosition position =
         previous == null
             ? FeedPosition.createEmpty(partitions.size())
@@ -210,7 +237,8 @@ public final class Backup {
     ChangeFeed feed = ChangeFeed.openForBackup(client, partitions.getFirst(), position);
     TimeRange range = new TimeRange(partitions.size(), previous);
     SkipCounter skips = new SkipCounter(partitions.getFirst(), partitionCount);
-    try (IncrementWriter writer = new IncrementWriter(target, partitions, isCompressed)) {
+    try (IncrementWriter writer =
+        new IncrementWriter(target, partitions, isCompressed, masterKey)) {
       BoundedFeed bounded = copyEvents(feed, writer, range, skips);
       List<String> missingSites =
           bounded.listMissingSites().stream().map(client::getSiteName).toList();
@@ -240,11 +268,12 @@ public final class Backup {
               range.computeUntilMillis(watermarkMillis),
               range.getEndMillis(),
               writer.getEventCount(),
-              writer.awaitByteCount(),
+              writer.finishFiles(),
               skips.getSkippedPartitionCount(),
               missingSites,
               writer.getUncompressedSizes(),
-              part);
+              part,
+              masterKey == null ? null : masterKey.toString());
       return new Result(writer.commit(manifest), restartCause, range.hasClockStep());
     }
   }

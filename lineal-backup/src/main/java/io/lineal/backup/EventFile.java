@@ -2,6 +2,10 @@ package io.lineal.backup;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.lineal.encryption.DecryptingInputStream;
+import io.lineal.encryption.EncryptingOutputStream;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import java.io.BufferedInputStream;
@@ -21,9 +25,12 @@ import java.util.Locale;
 /**
  * A file of feed entries. Each is a u8 kind, an i64 time, a u16 key length, an i32 record length,
  * the key and the record. The integers are big-endian. A file whose name ends in {@code .zst} has
- * those bytes as a sequence of Zstandard frames.
+ * those bytes as a sequence of Zstandard frames. A further {@code .enc} means that an {@link
+ * EncryptingOutputStream} wrote it.
  */
 final class EventFile {
+  static final String ENCRYPTED_SUFFIX = ".enc";
+
   private static final int HEADER_BYTES = 1 + Long.BYTES + Short.BYTES + Integer.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final ChangePage.Kind[] KINDS = ChangePage.Kind.values();
@@ -38,9 +45,13 @@ final class EventFile {
     void visitEntry(ChangePage.Entry entry) throws IOException;
   }
 
-  static String formatName(int partition, boolean isCompressed) {
+  static String formatName(int partition, boolean isCompressed, boolean isEncrypted) {
     return String.format(
-        Locale.ROOT, "partition-%04d.events%s", partition, isCompressed ? COMPRESSED_SUFFIX : "");
+        Locale.ROOT,
+        "partition-%04d.events%s%s",
+        partition,
+        isCompressed ? COMPRESSED_SUFFIX : "",
+        isEncrypted ? ENCRYPTED_SUFFIX : "");
   }
 
   /** Returns the bytes that append {@code entries} to a file. */
@@ -63,9 +74,9 @@ final class EventFile {
   }
 
   /** Reads a file whose checksum has been verified. */
-  static void readEntries(Path file, Visitor visitor) throws IOException {
+  static void readEntries(Path file, Keyring keyring, Visitor visitor) throws IOException {
     try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(openFile(file), BUFFER_BYTES))) {
+        new DataInputStream(new BufferedInputStream(openFile(file, keyring), BUFFER_BYTES))) {
       for (int kind = input.read(); kind >= 0; kind = input.read()) {
         long timeMillis = input.readLong();
         byte[] key = new byte[input.readUnsignedShort()];
@@ -77,11 +88,23 @@ final class EventFile {
     }
   }
 
-  private static InputStream openFile(Path file) throws IOException {
+  /** Returns a stream that encrypts into {@code target}, which writes {@code file}. */
+  static OutputStream encryptStream(OutputStream target, Path file, MasterKey masterKey) {
+    return new EncryptingOutputStream(target, masterKey, computeStreamId(file));
+  }
+
+  private static InputStream openFile(Path file, Keyring keyring) throws IOException {
     InputStream input = Files.newInputStream(file);
-    return file.toString().endsWith(COMPRESSED_SUFFIX)
-        ? new ZstdInputStreamNoFinalizer(input)
-        : input;
+    String name = file.toString();
+    if (name.endsWith(ENCRYPTED_SUFFIX)) {
+      input = new DecryptingInputStream(input, keyring, name, computeStreamId(file));
+      name = name.substring(0, name.length() - ENCRYPTED_SUFFIX.length());
+    }
+    return name.endsWith(COMPRESSED_SUFFIX) ? new ZstdInputStreamNoFinalizer(input) : input;
+  }
+
+  private static int computeStreamId(Path file) {
+    return file.getFileName().toString().hashCode();
   }
 
   static final class Writer implements Closeable {

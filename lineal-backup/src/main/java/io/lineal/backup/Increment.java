@@ -28,7 +28,8 @@ public record Increment(Path directory, IncrementManifest manifest) {
   }
 
   Path getEventFile(int partition) {
-    return directory.resolve(EventFile.formatName(partition, manifest.isCompressed()));
+    return directory.resolve(
+        EventFile.formatName(partition, manifest.isCompressed(), manifest.masterKey() != null));
   }
 
   /** Returns the size of the partition's events before compression. */

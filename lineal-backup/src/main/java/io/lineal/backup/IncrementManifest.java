@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param uncompressedSizes the size of each event file before compression; absent, as 0.2.1
  *     requires, if the files are not compressed
  * @param part absent unless the backup is divided. The positions and files are then that part's.
+ * @param masterKey the ID of the event files' master key; absent if they are not encrypted
  */
 public record IncrementManifest(
     int format,
@@ -48,10 +49,11 @@ public record IncrementManifest(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> missingSites,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<Long> uncompressedSizes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPart part) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupPart part,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String masterKey) {
   /**
-   * Covers every file of an increment. Version 4 added compression, parts, and updates with an
-   * expiry time.
+   * Covers every file of an increment. Version 4 added compression, encryption, parts, and updates
+   * with an expiry time.
    */
   public static final int FORMAT_VERSION = 4;
 

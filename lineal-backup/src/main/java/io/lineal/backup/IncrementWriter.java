@@ -1,5 +1,6 @@
 package io.lineal.backup;
 
+import io.lineal.encryption.MasterKey;
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.RecordFormat;
@@ -22,10 +23,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an increment under a temporary name, so that an interrupted one is never restored. Other
- * threads compress, hash and write the pages, each partition's in their order.
+ * threads compress, encrypt, hash and write the pages, each partition's in their order.
  */
 final class IncrementWriter implements Closeable {
   /** Bounds the memory, because a page has up to about 5 MiB. */
@@ -35,27 +37,59 @@ final class IncrementWriter implements Closeable {
   private final Path partialDirectory;
   private final boolean isCompressed;
   private final List<PartitionFile> files = new ArrayList<>();
-  private final Queue<CompletableFuture<Integer>> pendingPages = new ArrayDeque<>();
+  private final Queue<CompletableFuture<?>> pendingPages = new ArrayDeque<>();
   private final ExecutorService executor = Executors.newFixedThreadPool(MAX_PENDING_PAGE_COUNT);
   private long eventCount;
-  private long byteCount;
+
   private boolean hasExpiringUpdate;
 
-  private static final class PartitionFile {
+  /** Writes and hashes the stored bytes of one file. */
+  private static final class StoredFile extends OutputStream {
     final Path path;
     final OutputStream output;
     final MessageDigest digest = Checksums.createDigest();
     final BlockChecksums blockChecksums = new BlockChecksums();
-    CompletableFuture<Integer> lastPage = CompletableFuture.completedFuture(0);
-    long uncompressedSize;
+    long size;
 
-    PartitionFile(Path path) throws IOException {
+    StoredFile(Path path) throws IOException {
       this.path = path;
       this.output = Files.newOutputStream(path);
     }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      digest.update(bytes, offset, length);
+      blockChecksums.write(bytes, offset, length);
+      output.write(bytes, offset, length);
+      size += length;
+    }
+
+    @Override
+    public void close() throws IOException {
+      output.close();
+    }
   }
 
-  IncrementWriter(Path directory, List<Integer> partitions, boolean isCompressed)
+  private static final class PartitionFile {
+    final StoredFile stored;
+    final OutputStream output;
+    CompletableFuture<?> lastPage = CompletableFuture.completedFuture(0);
+    long uncompressedSize;
+
+    PartitionFile(Path path, @Nullable MasterKey masterKey) throws IOException {
+      stored = new StoredFile(path);
+      output = masterKey == null ? stored : EventFile.encryptStream(stored, path, masterKey);
+    }
+  }
+
+  /** A null {@code masterKey} means plaintext. */
+  IncrementWriter(
+      Path directory, List<Integer> partitions, boolean isCompressed, @Nullable MasterKey masterKey)
       throws IOException {
     this.directory = directory;
     this.partialDirectory = directory.resolveSibling(BackupDirectory.PARTIAL_NAME);
@@ -67,7 +101,9 @@ final class IncrementWriter implements Closeable {
     for (int partition : partitions) {
       files.add(
           new PartitionFile(
-              partialDirectory.resolve(EventFile.formatName(partition, isCompressed))));
+              partialDirectory.resolve(
+                  EventFile.formatName(partition, isCompressed, masterKey != null)),
+              masterKey));
     }
   }
 
@@ -84,18 +120,13 @@ final class IncrementWriter implements Closeable {
       file.uncompressedSize += EventFile.computeLength(entry);
     }
     awaitPages(MAX_PENDING_PAGE_COUNT - 1);
-    file.lastPage = file.lastPage.thenApplyAsync(_ -> writePage(file, entries), executor);
+    file.lastPage = file.lastPage.thenRunAsync(() -> writePage(file, entries), executor);
     pendingPages.add(file.lastPage);
   }
 
-  /** Returns the number of bytes written. */
-  private int writePage(PartitionFile file, List<ChangePage.Entry> entries) {
+  private void writePage(PartitionFile file, List<ChangePage.Entry> entries) {
     try {
-      byte[] bytes = EventFile.encodeEntries(entries, isCompressed);
-      file.digest.update(bytes);
-      file.blockChecksums.write(bytes);
-      file.output.write(bytes);
-      return bytes.length;
+      file.output.write(EventFile.encodeEntries(entries, isCompressed));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -104,7 +135,7 @@ final class IncrementWriter implements Closeable {
   private void awaitPages(int maxPendingCount) throws IOException {
     try {
       while (pendingPages.size() > maxPendingCount) {
-        byteCount += pendingPages.element().join();
+        pendingPages.element().join();
         var _ = pendingPages.remove();
       }
     } catch (CompletionException e) {
@@ -126,10 +157,13 @@ final class IncrementWriter implements Closeable {
     return eventCount;
   }
 
-  /** Returns the size of the event files, once they have every entry. */
-  long awaitByteCount() throws IOException {
+  /** Ends the event files, once they have every entry, and returns their size. */
+  long finishFiles() throws IOException {
     awaitPages(0);
-    return byteCount;
+    for (PartitionFile file : files) {
+      file.output.close();
+    }
+    return files.stream().mapToLong(file -> file.stored.size).sum();
   }
 
   /** Returns the value of {@link IncrementManifest#uncompressedSizes}. */
@@ -139,11 +173,11 @@ final class IncrementWriter implements Closeable {
 
   /** Makes the increment durable, and then visible. */
   Increment commit(IncrementManifest manifest) throws IOException {
-    awaitPages(0);
+    var _ = finishFiles();
     Checksums checksums = new Checksums();
     Map<String, CheckRecord.FileState> states = new HashMap<>();
-    for (PartitionFile file : files) {
-      file.output.close();
+    for (PartitionFile partitionFile : files) {
+      StoredFile file = partitionFile.stored;
       DurableFiles.sync(file.path);
       checksums.addFile(file.path, file.digest);
       states.put(
@@ -170,7 +204,7 @@ final class IncrementWriter implements Closeable {
     executor.close();
     deletePartialDirectory();
     for (PartitionFile file : files) {
-      file.output.close();
+      file.stored.close();
     }
   }
 

@@ -2,6 +2,8 @@ package io.lineal.backup;
 
 import io.lineal.client.VersionedRecord;
 import io.lineal.core.format.LoadPart;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
@@ -37,6 +39,7 @@ public final class RestorePoint {
   private final List<Increment> increments;
 
   private final @Nullable Instant time;
+  private final Keyring keyring;
 
   /** Receives each record or tombstone once, with its version in the old cluster. */
   public interface Visitor {
@@ -52,7 +55,9 @@ public final class RestorePoint {
       BackupDirectory directory,
       List<List<Increment>> chains,
       int skippedCount,
-      @Nullable Instant time) {
+      @Nullable Instant time,
+      Keyring keyring) {
+    this.keyring = keyring;
     this.directory = directory;
     this.chains = chains;
     this.chain = chains.getFirst();
@@ -89,7 +94,8 @@ public final class RestorePoint {
           directory,
           PartChains.selectChains(directory, partCount, time, run),
           /* skippedCount= */ 0,
-          time);
+          time,
+          Keyring.createEmpty());
     }
     if (run != null) {
       throw new IllegalArgumentException(
@@ -109,7 +115,25 @@ public final class RestorePoint {
     }
     List<Increment> chain = directory.readChain(number);
     directory.checkUndivided(chain.getLast());
-    return new RestorePoint(directory, List.of(chain), /* skippedCount= */ 0, time);
+    return new RestorePoint(
+        directory, List.of(chain), /* skippedCount= */ 0, time, Keyring.createEmpty());
+  }
+
+  /** Returns this point with the keys of an encrypted backup. It throws if one is missing. */
+  public RestorePoint withKeyring(Keyring newKeyring) throws IOException {
+    for (Increment increment : chains.stream().flatMap(List::stream).toList()) {
+      String keyId = increment.manifest().masterKey();
+      if (keyId != null) {
+        var _ = newKeyring.getKey(MasterKey.parseId(keyId), increment.directory().toString());
+      }
+    }
+    return new RestorePoint(directory, chains, chain.size() - increments.size(), time, newKeyring);
+  }
+
+  private boolean isEncrypted() {
+    return chains.stream()
+        .flatMap(List::stream)
+        .anyMatch(increment -> increment.manifest().masterKey() != null);
   }
 
   static Increment findIncrement(Path root, List<Increment> candidates, Instant time)
@@ -155,7 +179,7 @@ public final class RestorePoint {
           "the cluster already has increment " + appliedNumber + ", which ends after " + time);
     }
     return new RestorePoint(
-        directory, chains, appliedNumber - chain.getFirst().getNumber() + 1, time);
+        directory, chains, appliedNumber - chain.getFirst().getNumber() + 1, time, keyring);
   }
 
   /** Returns a time that no write of the increments up to {@code number} exceeds. */
@@ -170,7 +194,9 @@ public final class RestorePoint {
     for (Increment increment : applied) {
       for (int partition = 0; partition < getManifest().partitionCount(); partition++) {
         EventFile.readEntries(
-            increment.getEventFile(partition), entry -> maxMillis.accumulate(entry.timeMillis()));
+            increment.getEventFile(partition),
+            keyring,
+            entry -> maxMillis.accumulate(entry.timeMillis()));
       }
     }
     return maxMillis.get();
@@ -307,13 +333,14 @@ public final class RestorePoint {
     for (int first = 0; first < partitions.size(); first += GROUP_PARTITION_COUNT) {
       List<Integer> group =
           partitions.subList(first, Math.min(first + GROUP_PARTITION_COUNT, partitions.size()));
-      try (Buckets buckets = new Buckets(temporaryDirectory, keyFilter)) {
+      try (Buckets buckets =
+          new Buckets(temporaryDirectory, keyFilter, isEncrypted() ? keyring : null)) {
         for (Path bucket : buckets.splitFiles(listGroupFiles(group), bucketBytes)) {
           RecordTable table =
               new RecordTable(
                   time == null ? Long.MAX_VALUE : time.toEpochMilli(),
                   increments.size() < chain.size());
-          EventFile.readEntries(bucket, table::applyEntry);
+          buckets.readEntries(bucket, table::applyEntry);
           Files.delete(bucket);
           for (VersionedRecord record : table.getRecords()) {
             visitor.visitRecord(record);

@@ -41,8 +41,8 @@ final class ScratchDirectory implements Closeable {
     }
   }
 
-  Path createFilePath() {
-    return directory.resolve(Integer.toString(fileCount++));
+  Path createFilePath(String suffix) {
+    return directory.resolve(fileCount++ + suffix);
   }
 
   /** Fails once the directory is deleted, so that no file outlives a shutdown. */

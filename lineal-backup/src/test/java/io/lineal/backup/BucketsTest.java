@@ -47,7 +47,7 @@ class BucketsTest {
     Map<Key, Path> bucketsByKey = new HashMap<>();
     try (Buckets buckets = new Buckets(temporaryDirectory)) {
       for (Path bucket : splitFile(buckets, writeEvents())) {
-        EventFile.readEntries(
+        buckets.readEntries(
             bucket,
             entry -> {
               assertThat(bucketsByKey.computeIfAbsent(entry.key(), _ -> bucket)).isEqualTo(bucket);

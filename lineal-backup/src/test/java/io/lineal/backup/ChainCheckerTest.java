@@ -134,7 +134,8 @@ class ChainCheckerTest {
   private void writeIncrement(int number, int recordBytes) throws IOException {
     Path directory = new BackupDirectory(root).getIncrementDirectory(number);
     try (IncrementWriter writer =
-        new IncrementWriter(directory, List.of(0), /* isCompressed= */ false)) {
+        new IncrementWriter(
+            directory, List.of(0), /* isCompressed= */ false, /* masterKey= */ null)) {
       if (recordBytes > 0) {
         writer.writeEntries(
             0,
@@ -154,11 +155,12 @@ class ChainCheckerTest {
               2,
               3,
               writer.getEventCount(),
-              writer.awaitByteCount(),
+              writer.finishFiles(),
               0,
               List.of(),
               List.of(),
-              /* part= */ null));
+              /* part= */ null,
+              /* masterKey= */ null));
     }
   }
 }

@@ -288,7 +288,8 @@ class RestorePointTest {
                 0,
                 List.of(),
                 List.of(),
-                /* part= */ null));
+                /* part= */ null,
+                /* masterKey= */ null));
   }
 
   /** Returns each key's version and field names. */
@@ -320,7 +321,10 @@ class RestorePointTest {
     Path directory = new BackupDirectory(root).getIncrementDirectory(number);
     try (IncrementWriter writer =
         new IncrementWriter(
-            directory, BackupPart.listPartitions(0, 1, PARTITION_COUNT), isCompressed)) {
+            directory,
+            BackupPart.listPartitions(0, 1, PARTITION_COUNT),
+            isCompressed,
+            /* masterKey= */ null)) {
       for (Entry entry : entries) {
         writer.writeEntries(entry.key().getBytes()[0] % PARTITION_COUNT, List.of(entry));
       }
@@ -336,11 +340,12 @@ class RestorePointTest {
               untilMillis,
               hasEndTime ? Math.max(fromMillis, untilMillis) + 1 : 0,
               writer.getEventCount(),
-              writer.awaitByteCount(),
+              writer.finishFiles(),
               0,
               List.of(),
               writer.getUncompressedSizes(),
-              /* part= */ null));
+              /* part= */ null,
+              /* masterKey= */ null));
     }
   }
 

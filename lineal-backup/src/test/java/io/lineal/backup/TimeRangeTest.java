@@ -34,7 +34,8 @@ class TimeRangeTest {
               0,
               List.of(),
               List.of(),
-              /* part= */ null));
+              /* part= */ null,
+              /* masterKey= */ null));
 
   @Test
   void continuesThePreviousRange() {

@@ -84,7 +84,8 @@ class UsedGenerationsTest {
         new IncrementWriter(
             new BackupDirectory(backup).getIncrementDirectory(1),
             List.of(0),
-            /* isCompressed= */ false)) {
+            /* isCompressed= */ false,
+            /* masterKey= */ null)) {
       writer.commit(
           new IncrementManifest(
               IncrementManifest.FORMAT_VERSION,
@@ -101,7 +102,8 @@ class UsedGenerationsTest {
               0,
               List.of(),
               List.of(),
-              /* part= */ null));
+              /* part= */ null,
+              /* masterKey= */ null));
     }
     return backup;
   }

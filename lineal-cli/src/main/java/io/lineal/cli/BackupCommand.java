@@ -4,7 +4,10 @@ import io.lineal.backup.Backup;
 import io.lineal.backup.BackupPart;
 import io.lineal.backup.IncrementManifest;
 import io.lineal.client.LinealClient;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
 import io.lineal.server.process.JvmOptions;
+import io.lineal.transfer.load.RestoreAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,6 +16,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +56,11 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
       description = "With --part: a name that is new for each run, and the same for all its parts.")
   private @Nullable String run;
 
+  @Mixin private MasterKeyOption masterKeys;
+
+  @Option(names = "--no-encryption", description = "Write plaintext, even of an encrypted cluster.")
+  private boolean writesPlaintext;
+
   @Override
   public List<String> getJvmOptions() {
     return JvmOptions.forTransfer();
@@ -59,20 +68,27 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
-    Backup.Result result =
+    Backup backup =
         new Backup(
-                client,
-                backupDirectory,
-                parsePart(),
-                count ->
-                    printProgress(() -> String.format(Locale.ROOT, "%,d events written", count)))
-            .writeIncrement(verifyAll);
+            client,
+            backupDirectory,
+            parsePart(),
+            selectMasterKey(client),
+            count -> printProgress(() -> String.format(Locale.ROOT, "%,d events written", count)));
+    Backup.Result result = backup.writeIncrement(verifyAll);
     Report report = createReport(result);
     printResult(report, formatReport(report));
     if (result.restartCause() != null) {
       printMessage(
           "lineal: %s, so this increment is full, and the time since the previous one cannot be restored"
               .formatted(result.restartCause()));
+    }
+    List<String> keyIds = backup.listMasterKeys();
+    if (keyIds.size() > 1) {
+      printMessage(
+          "lineal: the increments are under the master keys "
+              + String.join(", ", keyIds)
+              + "; to be rid of the earlier ones, start a new directory");
     }
     if (result.clockStep()) {
       printMessage(
@@ -91,6 +107,26 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
               + String.join(", ", result.increment().manifest().missingSites()));
     }
     return report.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private @Nullable MasterKey selectMasterKey(LinealClient client)
+      throws IOException, InterruptedException {
+    if (writesPlaintext) {
+      if (masterKeys.isGiven()) {
+        throw new IllegalArgumentException("--master-keys and --no-encryption exclude each other");
+      }
+      return null;
+    }
+    Keyring.Source source = masterKeys.getSource(cluster);
+    MasterKey key = Keyring.load(source).findActiveKey();
+    if (key == null
+        && (masterKeys.isGiven() || new RestoreAdmin(client.getAdmin()).isEncrypting())) {
+      throw new IOException(
+          "the backup must be encrypted, but "
+              + source
+              + " has no active key; pass a file that has one, or --no-encryption");
+    }
+    return key;
   }
 
   private @Nullable BackupPart parsePart() {

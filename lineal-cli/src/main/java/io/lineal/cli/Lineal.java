@@ -61,6 +61,7 @@ public final class Lineal {
           SiteCommand.class,
           PrefixCommand.class,
           CertsCommand.class,
+          EncryptionCommand.class,
           IdentityCommand.class);
 
   private Lineal() {}

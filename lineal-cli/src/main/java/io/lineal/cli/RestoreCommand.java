@@ -5,6 +5,7 @@ import io.lineal.backup.KeySelection;
 import io.lineal.backup.Restore;
 import io.lineal.backup.RestorePoint;
 import io.lineal.client.LinealClient;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.Key;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.verify.AliasVerifier;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -82,6 +84,8 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
       description = "Needs room for eight uncompressed partitions. Default: ${DEFAULT-VALUE}.")
   private Path temporaryDirectory;
 
+  @Mixin private MasterKeyOption masterKeys;
+
   @Override
   public List<String> getJvmOptions() {
     return JvmOptions.forTransfer();
@@ -91,7 +95,9 @@ final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   int runWith(LinealClient client) throws IOException, InterruptedException {
     PartNumber number = PartNumber.parse(part);
     KeySelection selection = parseSelection();
-    RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber, run);
+    RestorePoint point =
+        RestorePoint.select(backupDirectory, time, incrementNumber, run)
+            .withKeyring(Keyring.createLazy(masterKeys.getSource(cluster)));
     int exitCode =
         selection == null
             ? restoreCluster(client, point, number)

@@ -2,6 +2,9 @@ package io.lineal.cli;
 
 import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.config.ConfigException;
+import io.lineal.config.SiteConfig;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
 import io.lineal.protocol.SiteNames;
@@ -24,8 +27,13 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis the highest lag behind any site, or null if a partition has no known leader
  */
 record SiteOverview(
-    String name, List<Node> nodes, @Nullable Long lagMillis, List<String> problems) {
+    String name,
+    List<Node> nodes,
+    @Nullable Long lagMillis,
+    SiteEncryption encryption,
+    List<String> problems) {
   private static final String READY = "ready";
+  private static final String UNREACHABLE = "unreachable";
   private static final String NOT_READY = "not ready";
 
   /** The addresses of a queue node are empty. */
@@ -36,6 +44,29 @@ record SiteOverview(
       String httpAddress,
       String respAddress,
       List<Integer> ledPartitions) {}
+
+  static List<SiteOverview> collectAll(ClusterSelector cluster) throws IOException {
+    List<SiteOverview> sites = new ArrayList<>();
+    for (SiteConfig site : cluster.readSites()) {
+      try (LinealClient client = cluster.connectToSite(site)) {
+        sites.add(collect(client));
+      } catch (RefusedException | ConfigException e) {
+        sites.add(
+            new SiteOverview(
+                site.name(),
+                List.of(),
+                null,
+                SiteEncryption.collect(List.of(), site.storageNodes().size()),
+                List.of(site.name() + ": " + e.getMessage())));
+      }
+    }
+    return sites;
+  }
+
+  /** Returns true if every storage node has answered. */
+  boolean hasAllStatuses() {
+    return !nodes.isEmpty() && nodes.stream().noneMatch(node -> node.state().equals(UNREACHABLE));
+  }
 
   static SiteOverview collect(LinealClient client) throws IOException {
     Admin admin = client.getAdmin();
@@ -65,10 +96,12 @@ record SiteOverview(
         new AlertConditions(
                 name, client.getSiteNames(), statuses.values(), System.currentTimeMillis())
             .listProblems());
+    SiteEncryption encryption = SiteEncryption.collect(statuses.values(), members.size());
+    problems.addAll(encryption.listProblems(statuses.values()));
     if (leaders.stream().map(ReplicaStatus::partition).distinct().count()
         < admin.getPartitionCount()) {
       problems.add(name + " has a partition without a known leader");
-      return new SiteOverview(name, nodes, null, List.copyOf(problems));
+      return new SiteOverview(name, nodes, null, encryption, List.copyOf(problems));
     }
     long lagMillis =
         leaders.stream()
@@ -76,7 +109,7 @@ record SiteOverview(
             .mapToLong(ReplicaStatus.SiteLag::lagMillis)
             .max()
             .orElse(0);
-    return new SiteOverview(name, nodes, lagMillis, List.copyOf(problems));
+    return new SiteOverview(name, nodes, lagMillis, encryption, List.copyOf(problems));
   }
 
   /** Omits the nodes that do not answer. */
@@ -100,7 +133,7 @@ record SiteOverview(
     String readiness = status != null && status.ready() ? READY : NOT_READY;
     return new Node(
         member.name(),
-        status == null ? "unreachable" : readiness,
+        status == null ? UNREACHABLE : readiness,
         member.nativeAddress(),
         member.httpAddress(),
         member.respAddress(),

@@ -4,9 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.lineal.admin.Json;
 import io.lineal.client.LinealClient;
-import io.lineal.client.RefusedException;
-import io.lineal.config.ConfigException;
-import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -47,9 +44,7 @@ public final class StatusCommand implements Callable<Integer> {
         sites.add(SiteOverview.collect(client));
       }
     } else {
-      for (SiteConfig site : cluster.readSites()) {
-        sites.add(collectSite(site));
-      }
+      sites.addAll(SiteOverview.collectAll(cluster));
     }
     Report report = new Report(sites.stream().allMatch(site -> site.problems().isEmpty()), sites);
     PrintWriter output = spec.commandLine().getOut();
@@ -61,15 +56,6 @@ public final class StatusCommand implements Callable<Integer> {
     return report.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private SiteOverview collectSite(SiteConfig site) throws IOException {
-    try (LinealClient client = cluster.connectToSite(site)) {
-      return SiteOverview.collect(client);
-    } catch (RefusedException | ConfigException e) {
-      return new SiteOverview(
-          site.name(), List.of(), null, List.of(site.name() + ": " + e.getMessage()));
-    }
-  }
-
   private static void printTable(PrintWriter output, Report report) {
     output.println(ROW_FORMAT.formatted("NODE", "STATE", "NATIVE", "HTTP", "REDIS", "LEADS"));
     report.sites().stream()
@@ -78,6 +64,18 @@ public final class StatusCommand implements Callable<Integer> {
     output.println();
     output.println(
         "Lag: " + report.sites().stream().map(StatusCommand::formatLag).collect(joining(", ")));
+    List<String> descriptions =
+        report.sites().stream().map(site -> site.encryption().describe()).distinct().toList();
+    if (descriptions.size() == 1) {
+      output.println("Encryption: " + descriptions.getFirst());
+    } else {
+      report
+          .sites()
+          .forEach(
+              site ->
+                  output.println(
+                      "Encryption at " + site.name() + ": " + site.encryption().describe()));
+    }
     output.println(report.ready() ? "Ready" : "Not ready");
     report.sites().stream()
         .flatMap(site -> site.problems().stream())

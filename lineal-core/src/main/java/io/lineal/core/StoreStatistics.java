@@ -1,5 +1,7 @@
 package io.lineal.core;
 
+import java.util.Map;
+
 /**
  * The counters of one replica's store.
  *
@@ -14,6 +16,7 @@ package io.lineal.core;
  * @param diskBytes the size of the segment files
  * @param liveBytes the part of {@code diskBytes} that is current records
  * @param fullyCached true if no lookup needs the disk
+ * @param bytesByMasterKey the size of the files by the ID of their master key, or by {@code none}
  */
 public record StoreStatistics(
     long recordCount,
@@ -26,4 +29,5 @@ public record StoreStatistics(
     long diskReadCount,
     long diskBytes,
     long liveBytes,
-    boolean fullyCached) {}
+    boolean fullyCached,
+    Map<String, Long> bytesByMasterKey) {}

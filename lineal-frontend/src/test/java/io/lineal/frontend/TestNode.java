@@ -320,9 +320,11 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of(
                 new ReplicaReport(
                     replica,
-                    new StoreStatistics(10, 2048, 350, 0, 64, 900, 70, 80, 3000, 2000, false))),
+                    new StoreStatistics(
+                        10, 2048, 350, 0, 64, 900, 70, 80, 3000, 2000, false, Map.of()))),
             List.of(),
             List.of(),
+            null,
             null));
   }
 

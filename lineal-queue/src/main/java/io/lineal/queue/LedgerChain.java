@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import io.lineal.encryption.MasterKey;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.LedgerIds;
@@ -16,6 +17,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.apache.jute.BinaryInputArchive;
@@ -28,26 +31,42 @@ import org.apache.jute.BinaryInputArchive;
  *     reply to that change is lost
  * @param firstPosition the lowest position that is not trimmed; it lies in the first ledger
  * @param ensemble where the last ledger is written. Its nodes copy the earlier ledgers (Q2).
+ * @param keyTrimMillis when the last ledger of a master key, or the last without one, left the
+ *     chain; else 0. Older journal files may still have its bytes.
  */
-record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ensemble ensemble) {
-  static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of(), Ensemble.NONE);
+record LedgerChain(
+    long openToken,
+    long firstPosition,
+    List<Ledger> ledgers,
+    Ensemble ensemble,
+    long keyTrimMillis) {
+  static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of(), Ensemble.NONE, 0);
 
   static final int VERSION = 2;
+
+  /** Has master keys. Only a log that is or was encrypted has this version. */
+  static final int ENCRYPTED_VERSION = 3;
 
   private static final int UNCOMPRESSED_VERSION = 1;
   private static final SharedValue.Format<LedgerChain> FORMAT =
       new SharedValue.Format<>(
-          VERSION,
+          ENCRYPTED_VERSION,
           LedgerChain::write,
-          input -> read(input, LedgerChain::readLedgers),
+          input -> read(input, in -> readLedgers(in, true)).withKeyTrimMillis(input.readLong()),
           Map.of(
+              VERSION,
+              input -> read(input, in -> readLedgers(in, false)),
               UNCOMPRESSED_VERSION,
-              input -> read(input, in -> MetadataEncoding.readList(in, Ledger::read))));
+              input -> read(input, in -> MetadataEncoding.readList(in, Ledger::read))),
+          chain -> chain.hasKeys() ? ENCRYPTED_VERSION : VERSION);
 
-  /** Entry 0 of the ledger of {@code epoch} has the position {@code startPosition}. */
-  record Ledger(long epoch, long startPosition) {
+  /**
+   * Entry 0 of the ledger of {@code epoch} has the position {@code startPosition}. All its entries
+   * are under the master key {@code masterKeyId}.
+   */
+  record Ledger(long epoch, long startPosition, long masterKeyId) {
     private static Ledger read(DataInput input) throws IOException {
-      return new Ledger(input.readLong(), input.readLong());
+      return new Ledger(input.readLong(), input.readLong(), MasterKey.NO_KEY_ID);
     }
   }
 
@@ -57,21 +76,46 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
   }
 
   /** Ends the last ledger after {@code entryCount} entries, and adds that of the next epoch. */
-  LedgerChain withNextEpoch(long entryCount, long token, Ensemble assigned) {
+  LedgerChain withNextEpoch(long entryCount, long token, Ensemble assigned, long masterKeyId) {
     List<Ledger> next = new ArrayList<>(ledgers);
     long startPosition = ledgers.isEmpty() ? 1 : ledgers.getLast().startPosition() + entryCount;
     if (entryCount == 0 && !ledgers.isEmpty()) {
       next.removeLast();
     }
-    next.add(new Ledger(getEpoch() + 1, startPosition));
+    next.add(new Ledger(getEpoch() + 1, startPosition, masterKeyId));
     return new LedgerChain(
-            token, firstPosition, next, assigned.supersedes(ensemble) ? assigned : ensemble)
+            token,
+            firstPosition,
+            next,
+            assigned.supersedes(ensemble) ? assigned : ensemble,
+            keyTrimMillis)
         .withFirstPosition(firstPosition);
   }
 
   LedgerChain withFirstPosition(long position) {
     List<Ledger> retained = ledgers.subList(findIndex(position), ledgers.size());
-    return new LedgerChain(openToken, position, List.copyOf(retained), ensemble);
+    return new LedgerChain(openToken, position, List.copyOf(retained), ensemble, keyTrimMillis);
+  }
+
+  /** Sets {@link #keyTrimMillis} if this chain lacks a master key that {@code previous} had. */
+  LedgerChain recordKeyTrim(LedgerChain previous, long nowMillis) {
+    return listMasterKeyIds().containsAll(previous.listMasterKeyIds())
+        ? this
+        : withKeyTrimMillis(Math.max(nowMillis, keyTrimMillis + 1));
+  }
+
+  /** Includes {@link MasterKey#NO_KEY_ID} if a ledger is not encrypted. */
+  Set<Long> listMasterKeyIds() {
+    return ledgers.stream().map(Ledger::masterKeyId).collect(Collectors.toSet());
+  }
+
+  private LedgerChain withKeyTrimMillis(long millis) {
+    return new LedgerChain(openToken, firstPosition, ledgers, ensemble, millis);
+  }
+
+  private boolean hasKeys() {
+    return keyTrimMillis != 0
+        || ledgers.stream().anyMatch(ledger -> ledger.masterKeyId() != MasterKey.NO_KEY_ID);
   }
 
   /** Returns the untrimmed entries of all ledgers but the last. */
@@ -93,6 +137,10 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
         LedgerIds.of(partition, ledger.epoch()), position - ledger.startPosition());
   }
 
+  boolean isEncrypted(long position) {
+    return ledgers.get(findIndex(position)).masterKeyId() != MasterKey.NO_KEY_ID;
+  }
+
   /** Returns the last position of the ledger that holds {@code position}. */
   long getLedgerEnd(long position) {
     int nextIndex = findIndex(position) + 1;
@@ -102,7 +150,7 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
   private int findIndex(long position) {
     int index =
         Collections.binarySearch(
-            ledgers, new Ledger(0, position), Comparator.comparingLong(Ledger::startPosition));
+            ledgers, new Ledger(0, position, 0), Comparator.comparingLong(Ledger::startPosition));
     return index >= 0 ? index : -index - 2;
   }
 
@@ -117,23 +165,30 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
   private static void write(DataOutput output, LedgerChain chain) throws IOException {
     output.writeLong(chain.openToken());
     output.writeLong(chain.firstPosition());
-    writeLedgers(output, chain.ledgers());
+    writeLedgers(output, chain.ledgers(), chain.hasKeys());
     Ensemble.write(output, chain.ensemble());
+    if (chain.hasKeys()) {
+      output.writeLong(chain.keyTrimMillis());
+    }
   }
 
   private static LedgerChain read(DataInput input, MetadataEncoding.Decoder<List<Ledger>> decoder)
       throws IOException {
     return new LedgerChain(
-        input.readLong(), input.readLong(), decoder.read(input), Ensemble.read(input));
+        input.readLong(), input.readLong(), decoder.read(input), Ensemble.read(input), 0);
   }
 
   /** Compresses the differences between the ledgers, because ZooKeeper limits a value to 1 MB. */
-  private static void writeLedgers(DataOutput output, List<Ledger> ledgers) throws IOException {
-    ByteBuffer differences = ByteBuffer.allocate(ledgers.size() * 2 * Long.BYTES);
-    Ledger previous = new Ledger(0, 0);
+  private static void writeLedgers(DataOutput output, List<Ledger> ledgers, boolean hasKeys)
+      throws IOException {
+    ByteBuffer differences = ByteBuffer.allocate(ledgers.size() * (hasKeys ? 3 : 2) * Long.BYTES);
+    Ledger previous = new Ledger(0, 0, 0);
     for (Ledger ledger : ledgers) {
       differences.putLong(ledger.epoch() - previous.epoch());
       differences.putLong(ledger.startPosition() - previous.startPosition());
+      if (hasKeys) {
+        differences.putLong(ledger.masterKeyId() - previous.masterKeyId());
+      }
       previous = ledger;
     }
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
@@ -144,15 +199,17 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
     output.write(compressed.toByteArray());
   }
 
-  private static List<Ledger> readLedgers(DataInput input) throws IOException {
+  private static List<Ledger> readLedgers(DataInput input, boolean hasKeys) throws IOException {
     byte[] compressed = MetadataEncoding.readBytes(input, BinaryInputArchive.maxBuffer);
     try (InputStream stream = new InflaterInputStream(new ByteArrayInputStream(compressed))) {
       ByteBuffer differences = ByteBuffer.wrap(stream.readAllBytes());
       List<Ledger> ledgers = new ArrayList<>();
-      for (Ledger last = new Ledger(0, 0); differences.hasRemaining(); ledgers.add(last)) {
+      for (Ledger last = new Ledger(0, 0, 0); differences.hasRemaining(); ledgers.add(last)) {
         last =
             new Ledger(
-                last.epoch() + differences.getLong(), last.startPosition() + differences.getLong());
+                last.epoch() + differences.getLong(),
+                last.startPosition() + differences.getLong(),
+                last.masterKeyId() + (hasKeys ? differences.getLong() : 0));
       }
       return ledgers;
     }

@@ -2,6 +2,9 @@ package io.lineal.queue;
 
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.encryption.Decryptor;
+import io.lineal.encryption.Encryptor;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.FormatLevel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,11 +17,15 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 /**
  * The body of a stored entry is {@code format:1 length:4 data}. The data is an entry that its
  * writer has {@linkplain LogEntry#pack packed}, or else LZ4 if that is shorter.
+ *
+ * <p>An encrypted body is a format byte, and an {@linkplain Encryptor#encryptEnvelope envelope} of
+ * such a body, so queue nodes need no key. The nonce is the position and the partition.
  */
 final class LedgerEntryCodec {
   private static final byte FORMAT_PLAIN = 1;
   private static final byte FORMAT_LZ4 = 2;
   private static final byte FORMAT_PACKED = 3;
+  private static final byte FORMAT_ENCRYPTED = 4;
   private static final int HEADER_BYTES = 5;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -27,7 +34,7 @@ final class LedgerEntryCodec {
   private LedgerEntryCodec() {}
 
   static int getHighestFormat(FormatLevel level) {
-    return level.select(FORMAT_LZ4, FORMAT_PACKED);
+    return level.select(FORMAT_LZ4, FORMAT_ENCRYPTED);
   }
 
   static ByteBuffer encodePacked(int entryLength, byte[] packedEntry) {
@@ -49,6 +56,33 @@ final class LedgerEntryCodec {
     }
     ByteBuffer.wrap(stored).put(format).putInt(entry.length);
     return ByteBuffer.wrap(stored, 0, HEADER_BYTES + bodyLength);
+  }
+
+  /** {@code body} is a result of {@link #encode} or {@link #encodePacked}. */
+  @SuppressWarnings("ByteBufferBackingArray") // Those results start at index 0 of their array.
+  static byte[] encrypt(ByteBuffer body, Encryptor encryptor, int partition, long position) {
+    byte[] stored = encryptor.encryptEnvelope(position, partition, body.array(), body.limit(), 1);
+    stored[0] = FORMAT_ENCRYPTED;
+    return stored;
+  }
+
+  /** Reverses {@link #encrypt}. */
+  static byte[] decrypt(
+      byte[] stored, Decryptor decryptor, Keyring keyring, int partition, long position)
+      throws IOException {
+    String subject = describeLog(partition);
+    byte[] body =
+        stored.length > 0 && stored[0] == FORMAT_ENCRYPTED
+            ? decryptor.tryDecryptEnvelope(keyring, subject, position, partition, stored, 1)
+            : null;
+    if (body == null) {
+      throw new IOException("entry " + position + " of " + subject + " fails authentication");
+    }
+    return body;
+  }
+
+  static String describeLog(int partition) {
+    return "the log of partition " + partition;
   }
 
   static byte[] decode(byte[] stored) throws IOException {

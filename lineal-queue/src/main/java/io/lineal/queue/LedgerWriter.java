@@ -3,6 +3,9 @@ package io.lineal.queue;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.QueueSpace;
+import io.lineal.encryption.Encryptor;
+import io.lineal.encryption.MasterKey;
+import io.lineal.encryption.MissingKeyException;
 import io.lineal.queue.ledger.FenceCheck;
 import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.ledger.QuorumWriter;
@@ -30,6 +33,9 @@ final class LedgerWriter implements PartitionLog.Writer {
   private final MajorityCache majority;
   private final long recoveredPosition;
   private LedgerChain chain;
+  private final @Nullable MasterKey masterKey;
+  private @Nullable Encryptor encryptor;
+  private long appendedPosition;
 
   /** Confined to the loop of the client, which need not be the owner thread. */
   private @Nullable QuorumWriter quorumWriter;
@@ -49,13 +55,16 @@ final class LedgerWriter implements PartitionLog.Writer {
   private boolean trimming;
 
   /** Creates the writer of the last ledger of {@code chain}. */
-  LedgerWriter(PartitionLedgers ledgers, LedgerChain chain, OwnerThread owner) {
+  LedgerWriter(PartitionLedgers ledgers, LedgerChain chain, OwnerThread owner)
+      throws MissingKeyException {
     this.ledgers = ledgers;
     this.chain = chain;
     this.owner = owner;
     majority = new MajorityCache(ledgers.getClient());
     recoveredPosition = chain.ledgers().getLast().startPosition() - 1;
     committedPosition = recoveredPosition;
+    appendedPosition = recoveredPosition;
+    masterKey = ledgers.findLastKey(chain);
     maxTrimPosition = recoveredPosition + 1;
   }
 
@@ -76,7 +85,8 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public boolean needsNewEpoch() {
-    return ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
+    return ledgers.getAssignedEnsemble().supersedes(chain.ensemble())
+        || ledgers.getActiveKeyId() != MasterKey.getIdOf(masterKey);
   }
 
   @Override
@@ -129,7 +139,18 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    ledgers.getClient().dispatch(new AppendCall(this, body));
+    appendedPosition++;
+    ledgers
+        .getClient()
+        .dispatch(new AppendCall(this, masterKey == null ? body : encryptBody(body, masterKey)));
+  }
+
+  private ByteBuffer encryptBody(ByteBuffer body, MasterKey key) {
+    if (encryptor == null || encryptor.isExhausted()) {
+      encryptor = new Encryptor(key);
+    }
+    return ByteBuffer.wrap(
+        LedgerEntryCodec.encrypt(body, encryptor, ledgers.getPartition(), appendedPosition));
   }
 
   @Override

@@ -81,7 +81,9 @@ final class Maintenance implements Closeable {
       }
     }
     metadata.listTrimPoints().forEach(store::trim);
-    store.expireOldFile(maxFileAge);
+    store.expireOldFile(
+        maxFileAge,
+        KeyUsage.getDueCutoffMillis(metadata.listDataChains(), System.currentTimeMillis()));
     isHeld = partition -> metadata.isHolder(self.getBookieId(), partition);
     QueueMembership membership = metadata.membership();
     if (membership != null) {

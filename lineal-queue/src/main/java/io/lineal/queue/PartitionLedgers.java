@@ -2,6 +2,10 @@ package io.lineal.queue;
 
 import com.google.common.primitives.Ints;
 import io.lineal.core.spi.LogTrimmedException;
+import io.lineal.encryption.Decryptor;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
+import io.lineal.encryption.MissingKeyException;
 import io.lineal.queue.MetadataStore.Value;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerIds;
@@ -34,6 +38,7 @@ final class PartitionLedgers {
   private final Supplier<QueueMembership> membership;
   private final CommittedPositions committedPositions;
   private final int partition;
+  private final Keyring keyring;
 
   private final String path;
   private final MajorityCache assignedMajority;
@@ -45,7 +50,9 @@ final class PartitionLedgers {
       Supplier<QueueMembership> membership,
       CommittedPositions committedPositions,
       SiteRecord site,
-      int partition) {
+      int partition,
+      Keyring keyring) {
+    this.keyring = keyring;
     this.membership = membership;
     this.metadata = metadata;
     this.client = client;
@@ -76,8 +83,16 @@ final class PartitionLedgers {
       if (Math.max(1, firstNeededPosition) < chain.firstPosition()) {
         throw new LogTrimmedException(firstNeededPosition, chain.firstPosition());
       }
+      checkMasterKeys(chain);
       checkNextEpochIsUnused(chain, deadline);
-      chain = chain.withNextEpoch(recoverLastLedger(chain, deadline), token, getAssignedEnsemble());
+      chain =
+          chain
+              .withNextEpoch(
+                  recoverLastLedger(chain, deadline),
+                  token,
+                  getAssignedEnsemble(),
+                  keyring.getActiveKeyId())
+              .recordKeyTrim(chain, System.currentTimeMillis());
       checkRecoveredEnd(chain, knownPosition);
       if (!metadata.compareAndSet(path, stored.version(), chain.encode(), deadline)) {
         stored = readChain(deadline);
@@ -107,6 +122,37 @@ final class PartitionLedgers {
               partition,
               chain.getEpoch()));
     }
+  }
+
+  /** Throws unless this node can read every ledger, so that one that cannot fences no writer. */
+  private void checkMasterKeys(LedgerChain chain) throws MissingKeyException {
+    for (long keyId : chain.listMasterKeyIds()) {
+      if (keyId != MasterKey.NO_KEY_ID) {
+        var _ = keyring.getKey(keyId, LedgerEntryCodec.describeLog(partition));
+      }
+    }
+  }
+
+  /** Like {@link #checkMasterKeys(LedgerChain)}, for the stored chain. */
+  void checkMasterKeys() throws IOException {
+    checkMasterKeys(
+        readChain(new Deadline("reading the chain of partition " + partition, TIMEOUT)).chain());
+  }
+
+  /** Returns the master key of the last ledger, or null if that is not encrypted. */
+  @Nullable MasterKey findLastKey(LedgerChain chain) throws MissingKeyException {
+    long keyId = chain.ledgers().getLast().masterKeyId();
+    return keyId == MasterKey.NO_KEY_ID
+        ? null
+        : keyring.getKey(keyId, LedgerEntryCodec.describeLog(partition));
+  }
+
+  long getActiveKeyId() {
+    return keyring.getActiveKeyId();
+  }
+
+  int getPartition() {
+    return partition;
   }
 
   void recordCommitted(long position) {
@@ -197,8 +243,15 @@ final class PartitionLedgers {
                         first, chain.ensemble().bookieIds(), maxCount, maxBytes / 2)));
     List<byte[]> entries = new ArrayList<>();
     long totalBytes = 0;
+    Decryptor decryptor = chain.isEncrypted(fromPosition) ? new Decryptor() : null;
     for (StoredEntry stored : storedEntries) {
-      entries.add(LedgerEntryCodec.decode(stored.copyBody()));
+      byte[] body = stored.copyBody();
+      if (decryptor != null) {
+        body =
+            LedgerEntryCodec.decrypt(
+                body, decryptor, keyring, partition, fromPosition + entries.size());
+      }
+      entries.add(LedgerEntryCodec.decode(body));
       totalBytes += entries.getLast().length;
       if (totalBytes >= maxBytes) {
         break;
@@ -218,7 +271,11 @@ final class PartitionLedgers {
       if (stored.chain().firstPosition() >= position) {
         return Optional.of(stored.chain());
       }
-      LedgerChain trimmed = stored.chain().withFirstPosition(position);
+      LedgerChain trimmed =
+          stored
+              .chain()
+              .withFirstPosition(position)
+              .recordKeyTrim(stored.chain(), System.currentTimeMillis());
       if (metadata.compareAndSet(path, stored.version(), trimmed.encode(), deadline)) {
         return Optional.of(trimmed);
       }

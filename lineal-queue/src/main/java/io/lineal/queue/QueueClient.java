@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MissingKeyException;
 import io.lineal.net.HostResolver;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.MetadataStore.Value;
@@ -43,29 +45,34 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   private final MetadataStore metadata;
   private final HostResolver resolver;
   private final @Nullable NodeTls tls;
+  private final Keyring keyring;
   private final EventLoop ownLoop = Channels.createLoop("queue-client");
   private final Map<ClientKey, LoopClient> clients = new ConcurrentHashMap<>();
   private final CommittedPositions committedPositions = new CommittedPositions();
   private final ConfiguredNodes configuredNodes;
   private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
+  private volatile boolean wasSiteMarked;
   private volatile @Nullable QueueNodeList offeredNodes;
 
   /**
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
    */
-  public QueueClient(SiteIdentity siteIdentity, ConfiguredNodes nodes, @Nullable NodeTls tls)
+  public QueueClient(
+      SiteIdentity siteIdentity, ConfiguredNodes nodes, @Nullable NodeTls tls, Keyring keyring)
       throws IOException {
-    this(siteIdentity, nodes, tls, HostResolver.SYSTEM);
+    this(siteIdentity, nodes, tls, keyring, HostResolver.SYSTEM);
   }
 
   QueueClient(
       SiteIdentity siteIdentity,
       ConfiguredNodes nodes,
       @Nullable NodeTls tls,
+      Keyring keyring,
       HostResolver resolver)
       throws IOException {
     this.tls = tls;
+    this.keyring = keyring;
     this.resolver = resolver;
     metadata = new MetadataStore(nodes.addresses(), siteIdentity, tls);
     configuredNodes = nodes;
@@ -80,6 +87,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    *
    * @param rememberedQueueId what an earlier call returned, or null on a node's first start
    * @return the queue ID, for the caller to persist
+   * @throws MissingKeyException if a log needs a master key that this node lacks
    * @throws IOException if the queue is unreachable, or is new and has a node that is not ready;
    *     the caller retries
    */
@@ -94,9 +102,11 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       }
       QueueLayout.checkNewSite(configuredNodes);
       checkAllNodesReady();
-      // U3: the previous release would take ZooKeeper files with groups for damaged ones.
+      // U3: the previous release would take ZooKeeper files with groups for damaged ones. A site
+      // that is encrypted from its first entry is closed to it too.
       FormatLevel level =
           QueueMembership.createUnstored(configuredNodes).usesGroups()
+                  || keyring.getCurrentKeys().activeKey() != null
               ? FormatLevel.CURRENT
               : FormatLevel.PREVIOUS;
       byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode(level);
@@ -119,9 +129,20 @@ public final class QueueClient implements LogProvider, AutoCloseable {
             QueueMembership.createInitial(1, configuredNodes, identity.partitionCount()));
     metadata.setNodes(members.listAddresses());
     logChangedGroups(members);
+    for (int partition = 0;
+        SiteRecord.isMarked(value.get().data()) && partition < identity.partitionCount();
+        partition++) {
+      createLedgers(stored, partition, ownLoop, keyring).checkMasterKeys();
+    }
+    wasSiteMarked = SiteRecord.isMarked(value.get().data());
     warmUp(createWarmUpLog(stored));
     site = stored;
     return stored.queueId();
+  }
+
+  /** Returns true if the site had the {@link SiteMark} when this client joined it. */
+  public boolean wasSiteMarked() {
+    return wasSiteMarked;
   }
 
   private void logChangedGroups(QueueMembership stored) {
@@ -259,7 +280,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    */
   private PartitionLedgers createWarmUpLog(SiteRecord joinedSite) {
     int partition = WARM_UP_PARTITION + Math.floorMod(listNodes().hashCode(), WARM_UP_PARTITION);
-    return createLedgers(joinedSite, partition, ownLoop);
+    return createLedgers(joinedSite, partition, ownLoop, Keyring.createEmpty());
   }
 
   /** Loads the classes that the first failover would otherwise await. */
@@ -315,7 +336,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
             SiteRecord joinedSite = site;
             if (joinedSite != null && joinedSite != cachedSite) {
               cachedSite = joinedSite;
-              ledgers = createLedgers(joinedSite, partition, loop);
+              ledgers = createLedgers(joinedSite, partition, loop, keyring);
             }
             return ledgers;
           }
@@ -331,13 +352,20 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     return getLog(partition, ownerThread, ownLoop);
   }
 
-  private PartitionLedgers createLedgers(SiteRecord joinedSite, int partition, EventLoop loop) {
+  private PartitionLedgers createLedgers(
+      SiteRecord joinedSite, int partition, EventLoop loop, Keyring logKeyring) {
     LoopClient client =
         clients.computeIfAbsent(
             new ClientKey(joinedSite, loop),
             _ -> new LoopClient(loop, joinedSite, membership::getCached, resolver, tls));
     return new PartitionLedgers(
-        metadata, client, membership::getCached, committedPositions, joinedSite, partition);
+        metadata,
+        client,
+        membership::getCached,
+        committedPositions,
+        joinedSite,
+        partition,
+        logKeyring);
   }
 
   /** Returns true if every loop that has a log has a verified, live connection to {@code node}. */

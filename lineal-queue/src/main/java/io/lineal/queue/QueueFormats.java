@@ -14,7 +14,8 @@ public final class QueueFormats {
     Map<String, Integer> versions = new TreeMap<>();
     versions.put("queue_segment", LedgerStore.FORMAT_VERSION);
     versions.put("queue_entry", LedgerEntryCodec.getHighestFormat(level));
-    versions.put("queue_ledger_chain", LedgerChain.VERSION);
+    versions.put(
+        "queue_ledger_chain", level.select(LedgerChain.VERSION, LedgerChain.ENCRYPTED_VERSION));
     versions.put("queue_identity", QueueIdentityFile.getVersion(level));
     versions.put("queue_disk_registry", DiskRegistry.VERSION);
     versions.put("queue_start_registry", StartRegistry.VERSION);

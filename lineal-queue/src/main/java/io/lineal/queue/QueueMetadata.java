@@ -97,6 +97,13 @@ record QueueMetadata(
         .toList();
   }
 
+  /** Returns the chains without those of the warm-up logs. */
+  List<LedgerChain> listDataChains() {
+    return IntStream.range(0, getPartitionCount())
+        .mapToObj(partition -> chains.getOrDefault(partition, LedgerChain.EMPTY))
+        .toList();
+  }
+
   /** Returns each log's first entry. */
   List<EntryAddress> listTrimPoints() {
     return chains.entrySet().stream()

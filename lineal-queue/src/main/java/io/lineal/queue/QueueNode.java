@@ -114,6 +114,7 @@ public final class QueueNode implements AutoCloseable {
             catchUp,
             status,
             this::isServing,
+            () -> servingZooKeeper,
             settings.tls());
     startedRepairServer = repairServer;
     Thread acceptThread = createThread("queue-repair-server", () -> repairServer.serve(listener));

@@ -32,6 +32,15 @@ public final class QueueNodePoller implements Closeable {
     }
   }
 
+  /** Like {@link #fetchHealth}. A node of the previous release does not answer. */
+  public Optional<KeyUsage> fetchKeyUsage(QueueNodeAddress node, SiteIdentity site) {
+    try {
+      return Optional.of(pollNode(node, site, RepairServer.KEY_USAGE_REQUEST, KeyUsage::read));
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
   PeerStatus fetchStatus(QueueNodeAddress node, SiteIdentity site) throws IOException {
     return pollNode(node, site, RepairServer.STATUS_REQUEST, PeerStatus::read);
   }

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the other queue nodes read this node's state, also before it has caught up. A request is
  * {@code version:1 type:1 arguments}, and its response starts with the {@link QueueNodeIdentity} of
- * this node (Q4). Another request may follow a poll for the health or the status; any other type
- * ends its connection. Only a registration or a claim modifies anything.
+ * this node (Q4). Another request may follow a poll for the health, the status or the key usage;
+ * any other type ends its connection. Only a registration or a claim modifies anything.
  */
 final class RepairServer {
   static final int VERSION = 3;
@@ -44,6 +44,7 @@ final class RepairServer {
   static final int REGISTRATION_REQUEST = 5;
   static final int START_CLAIM_REQUEST = 6;
   static final int BUILD_REQUEST = 7;
+  static final int KEY_USAGE_REQUEST = 8;
   static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
@@ -64,6 +65,7 @@ final class RepairServer {
   private final CatchUp catchUp;
   private final Supplier<PeerStatus> status;
   private final BooleanSupplier ready;
+  private final Supplier<@Nullable EmbeddedZooKeeper> servingZooKeeper;
   private final @Nullable NodeTls tls;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
@@ -79,6 +81,7 @@ final class RepairServer {
       CatchUp catchUp,
       Supplier<PeerStatus> status,
       BooleanSupplier ready,
+      Supplier<@Nullable EmbeddedZooKeeper> servingZooKeeper,
       @Nullable NodeTls tls) {
     this.identity = identity;
     this.disks = disks;
@@ -87,6 +90,7 @@ final class RepairServer {
     this.catchUp = catchUp;
     this.status = status;
     this.ready = ready;
+    this.servingZooKeeper = servingZooKeeper;
     this.tls = tls;
   }
 
@@ -131,7 +135,8 @@ final class RepairServer {
           MetadataEncoding.checkVersion(version, VERSION);
         }
         serveRequest(type, input, output);
-        boolean isPoll = type == HEALTH_REQUEST || type == STATUS_REQUEST;
+        boolean isPoll =
+            type == HEALTH_REQUEST || type == STATUS_REQUEST || type == KEY_USAGE_REQUEST;
         if (!isPoll || openSockets.size() > MAX_IDLE_CONNECTION_COUNT) {
           return;
         }
@@ -158,9 +163,19 @@ final class RepairServer {
       case START_CLAIM_REQUEST -> validateClaim(input, output);
       case BUILD_REQUEST ->
           new QueueNodeBuild(Build.getVersion(), identity.isMarked()).write(output);
+      case KEY_USAGE_REQUEST -> measureKeyUsage().write(output);
       default -> throw new IOException("request type " + type + " is unknown");
     }
     output.flush();
+  }
+
+  private KeyUsage measureKeyUsage() throws IOException {
+    EmbeddedZooKeeper zooKeeper = servingZooKeeper.get();
+    QueueMetadata metadata = zooKeeper == null ? null : zooKeeper.readMetadata();
+    if (metadata == null) {
+      throw new IOException("the ledger chains are not known yet");
+    }
+    return KeyUsage.measure(metadata.listDataChains(), store);
   }
 
   /** The request names its receiver, because the address may have led to another node. */

@@ -292,7 +292,7 @@ final class DiskFaultTest {
       Deadline deadline = new Deadline("closing the ledger", TaskQueue.TIMEOUT);
       MetadataStore.Value stored = metadata.read(path, deadline).orElseThrow();
       LedgerChain chain = LedgerChain.decode(stored.data());
-      byte[] next = chain.withNextEpoch(1, /* token= */ 1, chain.ensemble()).encode();
+      byte[] next = chain.withNextEpoch(1, /* token= */ 1, chain.ensemble(), 0).encode();
       metadata.compareAndSet(path, stored.version(), next, deadline);
     }
     site.stopNode(0);

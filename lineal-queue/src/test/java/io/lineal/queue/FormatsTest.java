@@ -69,13 +69,13 @@ final class FormatsTest {
       @ForAll @Size(min = 1, max = 10) List<@IntRange(max = 3) Integer> entryCounts,
       @ForAll @IntRange(max = 30) int trimmedCount)
       throws IOException {
-    LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 7, Ensemble.NONE);
+    LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 7, Ensemble.NONE, 0);
     List<EntryAddress> expected = new ArrayList<>();
     for (int entryCount : entryCounts) {
       for (int entryId = 0; entryId < entryCount; entryId++) {
         expected.add(new EntryAddress(LedgerIds.of(5, chain.getEpoch()), entryId));
       }
-      chain = chain.withNextEpoch(entryCount, 7, Ensemble.NONE);
+      chain = chain.withNextEpoch(entryCount, 7, Ensemble.NONE, 0);
     }
     int firstPosition = 1 + Math.min(trimmedCount, expected.size());
 

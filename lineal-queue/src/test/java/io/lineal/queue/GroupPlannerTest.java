@@ -206,7 +206,8 @@ final class GroupPlannerTest {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       Ensemble ensemble = membership.getEnsemble(partition);
       chains.put(
-          partition, LedgerChain.EMPTY.withNextEpoch(0, 1, ensemble).withNextEpoch(5, 2, ensemble));
+          partition,
+          LedgerChain.EMPTY.withNextEpoch(0, 1, ensemble, 0).withNextEpoch(5, 2, ensemble, 0));
     }
     Map<QueueNodeAddress, PeerStatus> statuses = new HashMap<>();
     for (QueueMember member : membership.members()) {

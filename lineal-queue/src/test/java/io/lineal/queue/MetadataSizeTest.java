@@ -49,14 +49,15 @@ final class MetadataSizeTest {
     SplittableRandom random = new SplittableRandom(1);
     List<LedgerChain.Ledger> ledgers =
         Stream.iterate(
-                new LedgerChain.Ledger(1, 1),
+                new LedgerChain.Ledger(1, 1, 0),
                 last ->
                     new LedgerChain.Ledger(
                         last.epoch() + random.nextInt(1, 3),
-                        last.startPosition() + random.nextInt(1, 101)))
+                        last.startPosition() + random.nextInt(1, 101),
+                        0))
             .limit(ledgerCount)
             .toList();
-    return new LedgerChain(1, 1, ledgers, ensemble);
+    return new LedgerChain(1, 1, ledgers, ensemble, 0);
   }
 
   @Test
@@ -95,8 +96,9 @@ final class MetadataSizeTest {
             new LedgerChain(
                 7,
                 2,
-                List.of(new LedgerChain.Ledger(3, 1), new LedgerChain.Ledger(5, 9)),
-                Ensemble.NONE));
+                List.of(new LedgerChain.Ledger(3, 1, 0), new LedgerChain.Ledger(5, 9, 0)),
+                Ensemble.NONE,
+                0));
   }
 
   @Test

@@ -48,7 +48,7 @@ final class QueuePlannerTest {
             new PeerStatus(
                 DiskState.CURRENT, Map.of(), Map.of(), 0, Map.of(), inventory, membership, true));
       }
-      LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 1, membership.getEnsemble(0));
+      LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 1, membership.getEnsemble(0), 0);
       QueueMembership next = new QueuePlanner(membership, Map.of(0, chain), statuses).planStep();
       if (next.equals(membership)) {
         return membership;

@@ -3,6 +3,7 @@ package io.lineal.queue;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.QueueNodeConfig;
+import io.lineal.encryption.Keyring;
 import io.lineal.net.HostResolver;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.IOException;
@@ -42,6 +43,7 @@ class TestSite implements AutoCloseable {
   private final Map<Integer, QueueNode> nodes = new HashMap<>();
   private final List<QueueClient> clients = new ArrayList<>();
   private final TaskQueue owner = new TaskQueue();
+  private Keyring keyring = Keyring.createEmpty();
 
   TestSite(Path directory, int nodeCount) {
     this.directory = directory;
@@ -182,12 +184,17 @@ class TestSite implements AutoCloseable {
             });
   }
 
+  /** Sets the keys of the clients that are created from now on. */
+  void setKeyring(Keyring newKeyring) {
+    keyring = newKeyring;
+  }
+
   QueueClient createClient() throws IOException {
     return createClient(HostResolver.SYSTEM);
   }
 
   private QueueClient createClient(HostResolver resolver) throws IOException {
-    clients.add(new QueueClient(SITE, getConfiguredNodes(), null, resolver));
+    clients.add(new QueueClient(SITE, getConfiguredNodes(), null, keyring, resolver));
     return clients.getLast();
   }
 

@@ -6,6 +6,8 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.NodeConfig;
+import io.lineal.encryption.MasterKeyFile;
+import io.lineal.encryption.MasterKeys;
 import io.lineal.files.DurableFiles;
 import io.lineal.files.PrivateFiles;
 import java.io.Closeable;
@@ -51,9 +53,17 @@ public final class SecurityAdmin implements Closeable {
     }
   }
 
-  /** Creates the CA, the identity file and the node certificates that do not exist yet. */
+  /**
+   * Creates the CA, the identity file and the node certificates that do not exist yet. With the CA,
+   * it creates a master key, so a new cluster is encrypted.
+   */
   public void createMissingFiles(Duration validity) throws IOException {
     if (!Files.exists(directory.getTrustFile())) {
+      if (!directory.getMasterKeyFile().exists()) {
+        MasterKeys keys = MasterKeys.generate();
+        writeMasterKeys(
+            directory.getMasterKeyFile(), keys, "created master key " + keys.activeKey());
+      }
       installAuthority(List.of());
     }
     if (!Files.exists(directory.getIdentityFile())) {
@@ -106,6 +116,12 @@ public final class SecurityAdmin implements Closeable {
       }
     }
     return certificates;
+  }
+
+  public void writeMasterKeys(MasterKeyFile file, MasterKeys keys, String action)
+      throws IOException {
+    SecurityDirectory.writeSecret(file.path(), keys.formatSecrets());
+    logAction(action);
   }
 
   public CertificateAuthority readAuthority() throws IOException {

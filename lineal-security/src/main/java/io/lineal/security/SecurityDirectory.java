@@ -1,6 +1,7 @@
 package io.lineal.security;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.encryption.MasterKeyFile;
 import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -32,6 +33,20 @@ public record SecurityDirectory(Path root) {
 
   public Path getIdentityFile() {
     return root.resolve("identities.toml");
+  }
+
+  public MasterKeyFile getMasterKeyFile() {
+    return new MasterKeyFile(root.resolve("master.keys"));
+  }
+
+  /** Returns the keys that the nodes no longer need, but backups may. */
+  public MasterKeyFile getRetiredKeyFile() {
+    return new MasterKeyFile(root.resolve("private").resolve("retired.keys"));
+  }
+
+  /** Returns true if the storage nodes of {@code config} get master keys on this host. */
+  public static boolean hasMasterKeys(ClusterConfig config) {
+    return find(config).filter(directory -> directory.getMasterKeyFile().exists()).isPresent();
   }
 
   public List<Identity> readIdentities() {

@@ -35,7 +35,8 @@ public final class FormatVersions {
     versions.put("log_entry", LogEntry.getFormatVersion(level));
     versions.put("checkpoint", Progress.getCheckpointFormatVersion(level));
     versions.put("feed_position", FeedCursor.FORMAT_VERSION);
-    versions.put("store", StoreEngine.FORMAT_VERSION);
+    versions.put(
+        "store", level.select(StoreEngine.FORMAT_VERSION, StoreEngine.ENCRYPTED_FORMAT_VERSION));
     versions.put("data_directory", DataDirectory.getFormatVersion(level));
     return versions;
   }

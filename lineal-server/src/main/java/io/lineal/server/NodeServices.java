@@ -75,6 +75,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private final NodeCommands commands;
   private final UpgradeService upgrade;
   private final StartHistory starts;
+  private final NodeEncryption encryption;
 
   NodeServices(
       NodeRouter router,
@@ -82,7 +83,8 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       QueueMonitor queueMonitor,
       UpgradeService upgrade,
       @Nullable NodeTls tls,
-      StartHistory starts) {
+      StartHistory starts,
+      NodeEncryption encryption) {
     ReplicaEnvironment environment = router.getEnvironment();
     this.config = environment.config();
     this.self = environment.self();
@@ -95,6 +97,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.tls = tls;
     this.upgrade = upgrade;
     this.starts = starts;
+    this.encryption = encryption;
     this.queueMonitor = queueMonitor;
     this.placement =
         new PlacementService(
@@ -279,6 +282,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
             diagnostics.getFailureCounts(),
             events.listRecentFailovers(),
             events.listVerifications(),
-            tls == null ? null : tls.getCertificateExpiry().toEpochMilli()));
+            tls == null ? null : tls.getCertificateExpiry().toEpochMilli()),
+        encryption.getStatus());
   }
 }

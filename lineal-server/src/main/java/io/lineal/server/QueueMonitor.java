@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
+import io.lineal.queue.KeyUsage;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeHealth;
@@ -26,17 +29,20 @@ final class QueueMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
   private static final double NANOS_PER_SECOND = 1e9;
 
-  private record Poll(QueueNodeAddress address, Optional<QueueNodeHealth> health) {}
+  private record Poll(
+      QueueNodeAddress address, Optional<QueueNodeHealth> health, Optional<KeyUsage> keyUsage) {}
 
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("queue-monitor").daemon().factory());
   private final SiteConfig site;
   private final QueueClient queue;
+  private final Keyring keyring;
   private final QueueNodePoller poller;
   private volatile List<Poll> polls = List.of();
 
-  QueueMonitor(SiteConfig site, QueueClient queue, @Nullable NodeTls tls) {
+  QueueMonitor(SiteConfig site, QueueClient queue, @Nullable NodeTls tls, Keyring keyring) {
+    this.keyring = keyring;
     this.queue = queue;
     this.site = site;
     this.poller = new QueueNodePoller(tls);
@@ -58,10 +64,17 @@ final class QueueMonitor implements AutoCloseable {
   private void pollNodes() {
     List<QueueNodeAddress> nodes = queue.listNodes();
     poller.retainNodes(nodes);
-    polls =
-        nodes.stream()
-            .map(address -> new Poll(address, poller.fetchHealth(address, queue.getSiteIdentity())))
-            .toList();
+    polls = nodes.stream().map(this::pollNode).toList();
+  }
+
+  private Poll pollNode(QueueNodeAddress address) {
+    Optional<QueueNodeHealth> health = poller.fetchHealth(address, queue.getSiteIdentity());
+    return new Poll(
+        address,
+        health,
+        health
+            .filter(_ -> !keyring.getCurrentKeys().keys().isEmpty())
+            .flatMap(_ -> poller.fetchKeyUsage(address, queue.getSiteIdentity())));
   }
 
   /** A node that was added after this process read its configuration is named by its address. */
@@ -78,7 +91,7 @@ final class QueueMonitor implements AutoCloseable {
     boolean connected = queue.isConnected(poll.address());
     Optional<QueueNodeHealth> health = poll.health();
     if (health.isEmpty()) {
-      return new QueueNodeStatus(name, false, connected, null);
+      return new QueueNodeStatus(name, false, connected, null, null);
     }
     JournalStatistics journal = health.get().journal();
     return new QueueNodeStatus(
@@ -89,6 +102,12 @@ final class QueueMonitor implements AutoCloseable {
             journal.sizeBytes(),
             journal.diskFreeBytes(),
             journal.writeCount(),
-            journal.writeNanos() / NANOS_PER_SECOND));
+            journal.writeNanos() / NANOS_PER_SECOND),
+        poll.keyUsage().map(QueueMonitor::describeKeyUsage).orElse(null));
+  }
+
+  private static QueueNodeStatus.Encryption describeKeyUsage(KeyUsage usage) {
+    return new QueueNodeStatus.Encryption(
+        usage.masterKeyIds().stream().map(MasterKey::formatId).toList(), usage.staleBytes());
   }
 }

@@ -11,11 +11,14 @@ import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKeys;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.security.NodeSecurity;
+import io.lineal.security.SecurityDirectory;
 import io.lineal.server.net.Shard;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.ReplicaManager;
@@ -107,7 +110,11 @@ final class ScratchCluster implements AutoCloseable {
               new StoreEngine(
                   directories.getLast().getStoreDirectory(),
                   config.settings().cacheBytes(),
-                  config.settings().getMaxFileAge())));
+                  config.settings().getMaxFileAge(),
+                  Keyring.of(
+                      SecurityDirectory.hasMasterKeys(config)
+                          ? MasterKeys.generate()
+                          : MasterKeys.EMPTY))));
     }
     // ResourceStack close in reverse order, and the stores must outlive their thread.
     Shard shard = new Shard(NAME, Duration.ZERO);

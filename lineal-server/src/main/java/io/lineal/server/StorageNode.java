@@ -7,6 +7,8 @@ import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MissingKeyException;
 import io.lineal.frontend.EventLoops;
 import io.lineal.frontend.Frontend;
 import io.lineal.frontend.NodeContext;
@@ -127,6 +129,9 @@ public final class StorageNode implements AutoCloseable {
     SecurityLoader loader = resources.add(new SecurityLoader());
     NodeSecurity security = loader.loadSecurity(config, self);
     NodeTls tls = security == null ? null : security.tls();
+    NodeEncryption encryption = resources.add(new NodeEncryption(config));
+    Keyring keyring = encryption.getKeyring();
+    var _ = keyring.getMissingKey().thenAccept(termination::completeExceptionally);
     DataDirectory directory = resources.add(DataDirectory.open(config, self));
     loader.startAuditLog(config, self);
     StoreEngine stores =
@@ -134,15 +139,20 @@ public final class StorageNode implements AutoCloseable {
             new StoreEngine(
                 directory.getStoreDirectory(),
                 config.settings().cacheBytes(),
-                config.settings().getMaxFileAge()));
+                config.settings().getMaxFileAge(),
+                keyring));
     QueueClient queue =
         resources.add(
             new QueueClient(
                 QueueAddresses.describeSite(config, self.site()),
                 QueueAddresses.listForSite(config.getSite(self.site())),
-                tls));
+                tls,
+                keyring));
+    // U3: the previous release cannot join a marked site, so such a site needs no plaintext start.
+    keyring.setEncryptionCondition(
+        () -> queue.wasSiteMarked() || directory.getFormatLevel().get() == FormatLevel.CURRENT);
     QueueMonitor queueMonitor =
-        resources.add(new QueueMonitor(config.getSite(self.site()), queue, tls));
+        resources.add(new QueueMonitor(config.getSite(self.site()), queue, tls, keyring));
     NodeThreads threads =
         resources.add(NodeThreads.create(config.settings(), config.getThreadCount(self.id())));
     WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
@@ -154,7 +164,8 @@ public final class StorageNode implements AutoCloseable {
         resources.add(
             new StartHistory(
                 queue, self.id(), directory.getQueueId() != null, directory.getFormatLevel()));
-    NodeServices services = new NodeServices(router, queue, queueMonitor, upgrade, tls, starts);
+    NodeServices services =
+        new NodeServices(router, queue, queueMonitor, upgrade, tls, starts, encryption);
     resources.add(router.startListening(services));
     warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
     startFrontend(services, router, threads.shards(), security);
@@ -233,7 +244,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private UUID joinQueue(QueueClient queue, DataDirectory directory, NodeServices services)
-      throws QueueMismatchException, InterruptedException {
+      throws QueueMismatchException, MissingKeyException, InterruptedException {
     List<String> siteNames = config.getSiteNames();
     ClusterIdentity identity =
         new ClusterIdentity(
@@ -251,6 +262,8 @@ public final class StorageNode implements AutoCloseable {
         }
         services.joinSite(queueId);
         return queueId;
+      } catch (MissingKeyException e) {
+        throw e;
       } catch (IOException e) {
         LOG.info("Waiting for the queue: {}", e.getMessage());
         Thread.sleep(JOIN_RETRY_DELAY);

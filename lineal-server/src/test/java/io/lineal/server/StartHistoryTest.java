@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.queue.QueueClient;
 import java.io.BufferedReader;
@@ -57,7 +58,8 @@ final class StartHistoryTest {
             new QueueClient(
                 QueueAddresses.describeSite(config, 0),
                 QueueAddresses.listForSite(config.getSite(0)),
-                null);
+                null,
+                Keyring.createEmpty());
         StartHistory history = new StartHistory(queue, nodeId, false, () -> FormatLevel.PREVIOUS)) {
       history.recordStart();
       return history.hasRestarted();

@@ -26,7 +26,8 @@ public record NodeStatus(
     List<ReplicaReport> replicas,
     List<LatencyHistogram> latencies,
     List<QueueNodeStatus> queueNodes,
-    @Nullable MonitoringStatus monitoring) {
+    @Nullable MonitoringStatus monitoring,
+    @Nullable EncryptionStatus encryption) {
   /** A node may run another build, so unknown members are ignored and absent lists are empty. */
   public static NodeStatus parseJson(String json) throws IOException {
     NodeStatus status = StatusJson.parse(json, NodeStatus.class);

@@ -427,7 +427,8 @@ final class CachedStore implements PartitionStore {
         tasks.getReadCount(),
         log.getDiskBytes(),
         log.getLiveBytes(),
-        isFullyCached());
+        isFullyCached(),
+        log.getBytesByMasterKey());
   }
 
   @Override

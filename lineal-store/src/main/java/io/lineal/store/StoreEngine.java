@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.encryption.Keyring;
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Slots;
 import io.lineal.store.disk.AioReader;
@@ -39,6 +40,7 @@ import java.util.function.Consumer;
  */
 public final class StoreEngine implements AutoCloseable {
   public static final int FORMAT_VERSION = RecordLog.FORMAT_VERSION;
+  public static final int ENCRYPTED_FORMAT_VERSION = RecordLog.ENCRYPTED_FORMAT_VERSION;
 
   /**
    * What a store's record cache keeps, however large its index is. In a smaller one, the cache's
@@ -58,6 +60,7 @@ public final class StoreEngine implements AutoCloseable {
   private final Path dataDirectory;
   private final long cacheBytes;
   private final Duration maxSegmentAge;
+  private final Keyring keyring;
 
   /** By page size. Partitions are equally large, so there is rarely more than one. */
   private final Map<Integer, PagePool> pagePools = new ConcurrentHashMap<>();
@@ -82,7 +85,7 @@ public final class StoreEngine implements AutoCloseable {
    *     the open stores in proportion to their slots, and committed only as it is used
    * @param maxSegmentAge the age at which a segment is rewritten without its dead entries
    */
-  public StoreEngine(Path dataDirectory, long cacheBytes, Duration maxSegmentAge)
+  public StoreEngine(Path dataDirectory, long cacheBytes, Duration maxSegmentAge, Keyring keyring)
       throws IOException {
     if (cacheBytes < MIN_CACHE_BYTES) {
       throw new IllegalArgumentException(
@@ -91,6 +94,7 @@ public final class StoreEngine implements AutoCloseable {
     this.dataDirectory = dataDirectory;
     this.cacheBytes = cacheBytes;
     this.maxSegmentAge = maxSegmentAge;
+    this.keyring = keyring;
     DurableFiles.createDirectories(dataDirectory);
     RocksDbConversion.deleteLibrary(dataDirectory);
   }
@@ -129,6 +133,7 @@ public final class StoreEngine implements AutoCloseable {
    * @param reader runs its callbacks on that thread
    * @param onFailure runs on {@code owner}, at most once, after an error that only opening the
    *     store again can resolve; no other callback runs after it, and the store must be closed
+   * @throws io.lineal.encryption.MissingKeyException if the files need another master key
    * @throws CorruptStoreException if the files are damaged so that the keys are not all known
    */
   public PartitionStore open(
@@ -236,7 +241,8 @@ public final class StoreEngine implements AutoCloseable {
             Segment.MAX_BYTES,
             pagePool,
             tasks,
-            writeThreads);
+            writeThreads,
+            keyring);
     return new CachedStore(
         slots,
         pagePool,

@@ -15,6 +15,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.store.disk.CorruptStoreException;
+import io.lineal.store.log.PlaintextFiles;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,10 +32,14 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a checkpointed store does about damaged files, a full disk, and dead records. */
+@ParameterizedClass
+@EnumSource(TestKeys.Mode.class)
 final class DiskFaultTest {
   private static final int RECORD_COUNT = 1000;
   private static final int RECORD_BYTES = 2000;
@@ -44,13 +49,23 @@ final class DiskFaultTest {
   private final PagePool pool = new PagePool();
   private final Random random = new Random(1);
   private final SimulatedDirectory directory = new SimulatedDirectory();
-  private SimulatedMachine machine = new SimulatedMachine(directory, pool, CACHE_BYTES, random);
-  private final long initialDeltaBytes = machine.store.getStatistics().deltaBytes();
+  private SimulatedMachine machine;
+  private final long initialDeltaBytes;
 
-  DiskFaultTest() throws IOException {
+  DiskFaultTest(TestKeys.Mode mode) throws IOException {
+    TestKeys keys = new TestKeys();
+    directory.setKeyring(keys.getKeyring());
+    if (mode != TestKeys.Mode.PLAINTEXT) {
+      keys.activateNewKey();
+    }
+    machine = new SimulatedMachine(directory, pool, CACHE_BYTES, random);
+    initialDeltaBytes = machine.store.getStatistics().deltaBytes();
     putRecords(0, RECORD_COUNT, 1);
     machine.blocking.flush();
     machine.blocking.saveMetadata(METADATA);
+    if (mode == TestKeys.Mode.ROTATING) {
+      keys.activateNewKey();
+    }
   }
 
   @AfterEach
@@ -320,12 +335,15 @@ final class DiskFaultTest {
   @Test
   void damagedSummaryIsRewritten() throws IOException {
     byte[] bytes = directory.getBytes("0.segment");
+    byte[] firstBytes = Arrays.copyOf(bytes, 100);
     Arrays.fill(bytes, bytes.length - 4096, bytes.length, (byte) 0);
     restartMachine();
 
     machine.runFor(Duration.ofMinutes(2));
 
-    assertThat(directory.listFiles()).doesNotContain("0.segment");
+    // A rotation gives the file's name to a new segment.
+    assertThat(directory.listFiles())
+        .noneMatch(name -> Arrays.equals(Arrays.copyOf(directory.getBytes(name), 100), firstBytes));
     assertThat(verifyRecords(machine)).isEmpty();
   }
 
@@ -372,14 +390,14 @@ final class DiskFaultTest {
   @Test
   void laterFormatVersionIsRefusedButIsNotCorruption() {
     byte[] manifest = directory.getBytes("manifest.1");
-    Bytes.putInt(manifest, 8, 3);
+    Bytes.putInt(manifest, 8, 4);
     CRC32C checksum = new CRC32C();
     checksum.update(manifest, 4, Bytes.getInt(manifest, 4) - 4);
     Bytes.putInt(manifest, 0, (int) checksum.getValue());
 
     assertThatThrownBy(this::restartMachine)
         .isExactlyInstanceOf(IOException.class)
-        .hasMessageContaining("format version 3; expected 2");
+        .hasMessageContaining("format version 4; expected 2 or 3");
   }
 
   @Test
@@ -532,7 +550,10 @@ final class DiskFaultTest {
   private Map<String, Integer> findInFiles(String text) {
     Map<String, Integer> offsets = new HashMap<>();
     for (String name : directory.listFiles()) {
-      int offset = new String(directory.getBytes(name), ISO_8859_1).indexOf(text);
+      byte[] bytes =
+          PlaintextFiles.decryptFile(
+              directory, directory.getKeyring(), name, directory.getBytes(name));
+      int offset = new String(bytes, ISO_8859_1).indexOf(text);
       if (offset >= 0) {
         offsets.put(name, offset);
       }

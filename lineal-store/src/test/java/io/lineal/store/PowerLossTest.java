@@ -62,6 +62,9 @@ final class PowerLossTest {
   private Shape shape = Shape.NARROW;
   private boolean hasReadErrors;
   private int placeholderCount;
+  private final TestKeys masterKeys = new TestKeys();
+  private boolean rotatesKeys;
+  private int mixedImageCount;
 
   /** The kinds of records. Each reaches other paths of an update and of its write-back. */
   enum Shape {
@@ -138,8 +141,30 @@ final class PowerLossTest {
     assertThat(placeholderCount).isPositive();
   }
 
+  @ParameterizedTest
+  @MethodSource("listShapesAndSeeds")
+  void encryptedStoreSurvivesEveryCrash(Shape recordShape, long seed) throws IOException {
+    shape = recordShape;
+    maxCheckpointCount = 3;
+    masterKeys.activateNewKey();
+    runOperations(seed);
+  }
+
+  /** Encryption is also turned on and off. */
+  @ParameterizedTest
+  @MethodSource("listShapesAndSeeds")
+  void rotationInProgressSurvivesEveryCrash(Shape recordShape, long seed) throws IOException {
+    shape = recordShape;
+    hasReadErrors = recordShape == Shape.EXPIRING;
+    rotatesKeys = true;
+    runOperations(seed);
+
+    assertThat(mixedImageCount).isGreaterThan(100);
+  }
+
   private void runOperations(long seed) throws IOException {
     random.setSeed(seed);
+    directory.setKeyring(masterKeys.getKeyring());
     keys.forEach(key -> changes.put(key, new ArrayList<>(List.of(new Change(0, REMOVED)))));
     directory.setChangeListener(this::verifyCrashImage);
     long cacheBytes = List.of(160 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
@@ -147,6 +172,11 @@ final class PowerLossTest {
     for (int operation = 0; operation < OPERATION_COUNT; operation++) {
       if (hasReadErrors && operation % 50 == 0) {
         moveUnreadableSectors();
+      }
+      if (rotatesKeys && operation % 1200 == 0) {
+        masterKeys.disableEncryption();
+      } else if (rotatesKeys && operation % 400 == 0) {
+        masterKeys.activateNewKey();
       }
       runOperation(machine);
       if (verifyFailure(machine.getFailure()) || random.nextInt(500) == 0) {
@@ -368,6 +398,7 @@ final class PowerLossTest {
     try (SimulatedMachine machine =
         new SimulatedMachine(directory.createCrashImage(random), pool, 0, random)) {
       verifyContents(machine, /* allowsPlaceholders= */ false);
+      mixedImageCount += machine.store.getStatistics().bytesByMasterKey().size() > 1 ? 1 : 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

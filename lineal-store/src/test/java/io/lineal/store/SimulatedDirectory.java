@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.encryption.Keyring;
 import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreFile;
 import java.io.IOException;
@@ -27,6 +28,7 @@ final class SimulatedDirectory implements StoreDirectory {
   private boolean full;
   private boolean failingSyncs;
   private boolean corruptingSectors;
+  private Keyring keyring = Keyring.createEmpty();
 
   /** A write of one sector, or a truncation if {@code bytes} is empty. */
   private record Change(int offset, byte[] bytes) {
@@ -49,6 +51,15 @@ final class SimulatedDirectory implements StoreDirectory {
       durableBytes = initialBytes;
       bytes = initialBytes.clone();
     }
+  }
+
+  /** Sets the keys with which a machine opens this directory or one of its crash images. */
+  void setKeyring(Keyring newKeyring) {
+    keyring = newKeyring;
+  }
+
+  Keyring getKeyring() {
+    return keyring;
   }
 
   /** Sets what runs after every write, truncation, sync, creation and deletion. */
@@ -97,6 +108,7 @@ final class SimulatedDirectory implements StoreDirectory {
   /** Returns what a power loss at this moment could leave. */
   SimulatedDirectory createCrashImage(Random random) {
     SimulatedDirectory image = new SimulatedDirectory();
+    image.keyring = keyring;
     TreeSet<String> names = new TreeSet<>(files.keySet());
     names.addAll(durableFiles.keySet());
     for (String name : names) {

@@ -1,6 +1,7 @@
 package io.lineal.store;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import io.lineal.store.disk.DiskCongestion;
@@ -63,7 +64,11 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
     StoreTasks tasks =
         new StoreTasks(
             this, createReader(disk), new DiskCongestion(nanos), cause -> failure = cause);
-    RecordLog log = RecordLog.open(directory, SLOTS, segmentBytes, pool, tasks, disk);
+    Keyring keyring =
+        directory instanceof SimulatedDirectory simulated
+            ? simulated.getKeyring()
+            : Keyring.createEmpty();
+    RecordLog log = RecordLog.open(directory, SLOTS, segmentBytes, pool, tasks, disk, keyring);
     store =
         new CachedStore(
             SLOTS,

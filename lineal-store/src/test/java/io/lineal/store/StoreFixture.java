@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import io.lineal.core.StoreStatistics;
 import io.lineal.core.format.SlotRange;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.Slots;
 import io.lineal.store.disk.AioReader;
 import java.io.IOException;
@@ -18,7 +19,9 @@ final class StoreFixture implements AutoCloseable {
   private @Nullable Throwable failure;
 
   StoreFixture(Path dataDirectory, long cacheBytes) throws IOException {
-    engine = new StoreEngine(dataDirectory, cacheBytes, SimulatedMachine.MAX_SEGMENT_AGE);
+    engine =
+        new StoreEngine(
+            dataDirectory, cacheBytes, SimulatedMachine.MAX_SEGMENT_AGE, Keyring.createEmpty());
     reader = engine.createAioReader(scheduler, /* loopCount= */ 1);
     scheduler.setPoller(reader::handleCompletions);
   }

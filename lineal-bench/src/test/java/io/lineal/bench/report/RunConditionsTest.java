@@ -83,7 +83,8 @@ class RunConditionsTest {
   }
 
   private static StoreStatistics createCounters(long missCount) {
-    return new StoreStatistics(10, 0, 350, 0, 0, 0, missCount, 2 * missCount, 3000, 2000, false);
+    return new StoreStatistics(
+        10, 0, 350, 0, 0, 0, missCount, 2 * missCount, 3000, 2000, false, Map.of());
   }
 
   /** Returns one measured second, which has 1,000 CPU ticks. */

@@ -361,11 +361,16 @@ public final class LedgerStore implements EntryStore, Closeable {
   }
 
   /**
-   * Starts to replace one file that is older than {@code maxAge}. A trimmed entry's bytes remain in
-   * a file that is reused, so only this bounds their lifetime.
+   * Starts to replace one file that is older than {@code maxAge}, or was created before {@code
+   * cutoffMillis}. A trimmed entry's bytes remain in a file that is reused, so only this bounds
+   * their lifetime.
    */
-  public void expireOldFile(Duration maxAge) {
-    pool.expireOldFile(maxAge);
+  public void expireOldFile(Duration maxAge, long cutoffMillis) {
+    pool.expireOldFile(maxAge, cutoffMillis);
+  }
+
+  public long getBytesCreatedBefore(long cutoffMillis) {
+    return pool.getBytesCreatedBefore(cutoffMillis);
   }
 
   public Inventory getInventory() {

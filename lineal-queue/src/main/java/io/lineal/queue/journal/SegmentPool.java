@@ -93,6 +93,13 @@ final class SegmentPool implements Closeable {
     return (long) segments.size() * SEGMENT_BYTES;
   }
 
+  long getBytesCreatedBefore(long cutoffMillis) {
+    return SEGMENT_BYTES
+        * segments.values().stream()
+            .filter(segment -> segment.getCreatedMillis() < cutoffMillis)
+            .count();
+  }
+
   long getDiskFreeBytes() {
     return directory.toFile().getUsableSpace();
   }
@@ -160,14 +167,18 @@ final class SegmentPool implements Closeable {
   }
 
   /**
-   * Marks one file that is older than {@code maxAge} as expired, unless one is marked already.
-   * Spares come first, so that entries are not relocated into a file that is about to expire.
+   * Marks one file that is older than {@code maxAge}, or was created before {@code cutoffMillis},
+   * as expired, unless one is marked already. Spares come first, so that entries are not relocated
+   * into a file that is about to expire.
    */
-  void expireOldFile(Duration maxAge) {
+  void expireOldFile(Duration maxAge, long cutoffMillis) {
     long nowMillis = System.currentTimeMillis();
     if (findExpired().isEmpty()) {
       Stream.concat(spares.stream(), segments.values().stream())
-          .filter(segment -> Math.abs(nowMillis - segment.getCreatedMillis()) > maxAge.toMillis())
+          .filter(
+              segment ->
+                  Math.abs(nowMillis - segment.getCreatedMillis()) > maxAge.toMillis()
+                      || segment.getCreatedMillis() < cutoffMillis)
           .findFirst()
           .ifPresent(JournalSegment::markExpired);
     }

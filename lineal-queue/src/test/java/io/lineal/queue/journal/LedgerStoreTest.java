@@ -203,7 +203,7 @@ final class LedgerStoreTest {
         .pollInterval(Duration.ofMillis(10))
         .until(
             () -> {
-              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - startMillis));
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - startMillis), 0);
               return !store.findMissing(new EntryRange(LEDGER, 0, 3)).isEmpty();
             });
     store.discardDamagedFiles();
@@ -365,7 +365,7 @@ final class LedgerStoreTest {
     }
     addEntry(nextLedger, 9, SMALL);
     store.trim(new EntryAddress(nextLedger, 9));
-    store.expireOldFile(Duration.ofDays(1));
+    store.expireOldFile(Duration.ofDays(1), 0);
     assertThat(isInFiles(8)).isTrue();
     long expiryMillis = System.currentTimeMillis();
 
@@ -374,7 +374,7 @@ final class LedgerStoreTest {
         .ignoreException(NoSuchFileException.class)
         .until(
             () -> {
-              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - expiryMillis));
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - expiryMillis), 0);
               return !isInFiles(0) && !isInFiles(8);
             });
 
@@ -399,7 +399,7 @@ final class LedgerStoreTest {
         .ignoreException(NoSuchFileException.class)
         .until(
             () -> {
-              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - stopMillis));
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - stopMillis), 0);
               return !isInFiles(0);
             });
 

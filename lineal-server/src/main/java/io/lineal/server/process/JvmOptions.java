@@ -4,6 +4,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
+import io.lineal.security.SecurityDirectory;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,6 +34,12 @@ public final class JvmOptions {
   private static final List<String> MINIMAL_RUNTIME =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xms32m");
 
+  /**
+   * Only C2 uses the CPU's AES instructions, which are 50 times as fast (journal/encryption.md).
+   */
+  private static final List<String> MINIMAL_RUNTIME_WITH_C2 =
+      List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2", "-Xms32m");
+
   private static final List<String> OPTIMIZING_COMPILER =
       List.of("-XX:CICompilerCount=2", "-XX:+UseTransparentHugePages");
 
@@ -51,7 +58,9 @@ public final class JvmOptions {
     int storageNodeCount = countOnHost(config.getStorageNodes(), node.host());
     boolean minimal =
         machine.isSmall() && countOnHost(config.getNodes(), node.host()) > machine.coreCount();
-    List<String> runtime = minimal ? MINIMAL_RUNTIME : OPTIMIZING_COMPILER;
+    boolean encrypts = node instanceof StorageNodeConfig && SecurityDirectory.hasMasterKeys(config);
+    List<String> smallRuntime = encrypts ? MINIMAL_RUNTIME_WITH_C2 : MINIMAL_RUNTIME;
+    List<String> runtime = minimal ? smallRuntime : OPTIMIZING_COMPILER;
     List<String> logging = List.of("-Dlineal.log.level=INFO");
     if (!(node instanceof StorageNodeConfig)) {
       return concatenate(COMMON, IPV4_ONLY, logging, runtime, getQueueMemoryOptions(minimal));

@@ -170,6 +170,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
       log.commit(() -> {});
     }
     log.deleteSpareFiles(MAX_SPARE_NANOS);
+    log.applyActiveKey();
     List<Segment> candidates = listCandidates();
     updateUrgency(candidates);
     Segment victim = policy.selectVictim(candidates, log.getLiveBytes());

@@ -176,10 +176,14 @@ final class CleaningPolicy {
     }
   }
 
-  /** Paces old segments, because after a bulk load or a clock step all are due at once. */
+  /**
+   * Paces old segments, because after a bulk load, a clock step or a new master key all are due at
+   * once.
+   */
   private boolean tryTakeOldSegment(Segment segment) {
     boolean due =
-        Math.abs(tasks.getWallMillis() - segment.createdMillis) > maxSegmentAge.toMillis()
+        (Math.abs(tasks.getWallMillis() - segment.createdMillis) > maxSegmentAge.toMillis()
+                || log.hasInactiveKey(segment))
             && tasks.getNanos() - oldSegmentNanos > OLD_SEGMENT_INTERVAL_NANOS;
     if (due) {
       oldSegmentNanos = tasks.getNanos();

@@ -57,7 +57,7 @@ final class DeltaRetries {
         DeltaTable.getEntryLength(location),
         (bytes, length) -> {
           // A damaged delta is never relocated, so its location is still the one that was read.
-          if (isDamaged(key) && codec.isIntact(bytes, 0, length, segment, offset)) {
+          if (isDamaged(key) && codec.tryOpenEntry(bytes, 0, length, segment, offset)) {
             contents.restoreDelta(key, bytes, 0);
           }
           onRead.run();

@@ -1,5 +1,8 @@
 package io.lineal.store.log;
 
+import io.lineal.encryption.DataKey;
+import io.lineal.encryption.Decryptor;
+import io.lineal.encryption.Encryptor;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -22,6 +25,10 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  *
  * <p>The body of a record or delta is LZ4 if that is shorter. A removal's is an i64 ordinal above
  * those of all segments that have the key's record.
+ *
+ * <p>In an encrypted segment, the bytes from offset 8 on are ciphertext, and a tag follows them,
+ * which the checksum covers and the length omits. The nonce is the segment's ordinal and the
+ * entry's offset.
  */
 final class EntryCodec {
   private static final int LENGTH = 4;
@@ -37,6 +44,7 @@ final class EntryCodec {
   static final int MAX_BYTES = getMaxLength(Limits.MAX_KEY_BYTES, RecordFormat.MAX_BYTES);
 
   private final CRC32C checksum = new CRC32C();
+  private final Decryptor decryptor = new Decryptor();
   private byte[] record = new byte[RecordFormat.HEADER_BYTES];
 
   /** Returns the room that encoding needs. */
@@ -44,10 +52,10 @@ final class EntryCodec {
     return HEADER_BYTES + keyLength + COMPRESSOR.maxCompressedLength(recordLength);
   }
 
-  /** Encodes an entry without its checksum, and returns its length. */
-  static int encodeRecord(Key key, byte[] record, int recordLength, byte[] target, int offset) {
+  /** Encodes an entry without its checksum. */
+  static void encodeRecord(Key key, byte[] record, int recordLength, byte[] target, int offset) {
     int bodyLength = compress(record, 0, recordLength, target, getBodyOffset(key, offset));
-    return encodeHeader(key, recordLength, bodyLength, target, offset);
+    encodeHeader(key, recordLength, bodyLength, target, offset);
   }
 
   /** Writes the body of a record or delta, and returns its length. */
@@ -81,20 +89,25 @@ final class EntryCodec {
   }
 
   /** Like {@link #encodeRecord}. */
-  static int encodeRemoval(Key key, long segmentOrdinal, byte[] target, int offset) {
+  static void encodeRemoval(Key key, long segmentOrdinal, byte[] target, int offset) {
     Bytes.putLong(target, offset + HEADER_BYTES + key.getBytes().length, segmentOrdinal);
-    return encodeHeader(key, 0, Long.BYTES, target, offset);
+    encodeHeader(key, 0, Long.BYTES, target, offset);
   }
 
   /** Like {@link #encodeRecord}, for a body that is at {@link #getBodyOffset(Key, int)}. */
-  static int encodeHeader(Key key, int recordLength, int bodyLength, byte[] target, int offset) {
+  static void encodeHeader(Key key, int recordLength, int bodyLength, byte[] target, int offset) {
     byte[] keyBytes = key.getBytes();
     int length = HEADER_BYTES + keyBytes.length + bodyLength;
     Bytes.putInt(target, offset + LENGTH, length);
     Bytes.putInt(target, offset + RECORD_LENGTH, recordLength);
     Bytes.putShort(target, offset + KEY_LENGTH, keyBytes.length);
     System.arraycopy(keyBytes, 0, target, offset + HEADER_BYTES, keyBytes.length);
-    return length;
+  }
+
+  static void encryptEntry(
+      byte[] bytes, int offset, Encryptor encryptor, Segment segment, int fileOffset) {
+    int length = getLength(bytes, offset) - RECORD_LENGTH;
+    encryptor.encrypt(segment.ordinal, fileOffset, bytes, offset + RECORD_LENGTH, length);
   }
 
   /** Completes the entry at {@code offset} for the location {@code fileOffset} of a segment. */
@@ -102,12 +115,29 @@ final class EntryCodec {
     Bytes.putInt(bytes, offset, computeChecksum(bytes, offset, segment, fileOffset));
   }
 
-  /** Returns true if the bytes from {@code offset} up to {@code end} start with a valid entry. */
-  boolean isIntact(byte[] bytes, int offset, int end, Segment segment, int fileOffset) {
+  /**
+   * Returns true if the bytes from {@code offset} up to {@code end} start with an intact entry. It
+   * decrypts that in place, so it must be called once before the entry is read.
+   */
+  boolean tryOpenEntry(byte[] bytes, int offset, int end, Segment segment, int fileOffset) {
     return end - offset > HEADER_BYTES
         && getLength(bytes, offset) > HEADER_BYTES
-        && getLength(bytes, offset) <= end - offset
-        && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, segment, fileOffset);
+        && getLength(bytes, offset) <= end - offset - segment.getTagLength()
+        && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, segment, fileOffset)
+        && tryDecryptEntry(bytes, offset, segment, fileOffset);
+  }
+
+  private boolean tryDecryptEntry(byte[] bytes, int offset, Segment segment, int fileOffset) {
+    DataKey key = segment.key;
+    int length = getLength(bytes, offset) - RECORD_LENGTH;
+    return key == null
+        || decryptor.tryDecrypt(
+            key, segment.ordinal, fileOffset, bytes, offset + RECORD_LENGTH, length);
+  }
+
+  /** Returns the length of an entry in {@code segment}, with its tag. */
+  static int getStoredLength(byte[] bytes, int offset, Segment segment) {
+    return getLength(bytes, offset) + segment.getTagLength();
   }
 
   static int getLength(byte[] bytes, int offset) {
@@ -161,7 +191,7 @@ final class EntryCodec {
 
   private int computeChecksum(byte[] bytes, int offset, Segment segment, int fileOffset) {
     checksum.reset();
-    checksum.update(bytes, offset + LENGTH, getLength(bytes, offset) - LENGTH);
+    checksum.update(bytes, offset + LENGTH, getStoredLength(bytes, offset, segment) - LENGTH);
     return (int) checksum.getValue() ^ segment.salt ^ fileOffset;
   }
 

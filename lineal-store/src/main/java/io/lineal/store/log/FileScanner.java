@@ -85,7 +85,8 @@ public final class FileScanner {
           start,
           Math.min(maxLength, remainingLength),
           (bytes, length) -> {
-            int firstLength = length == maxLength ? EntryCodec.getLength(bytes, 0) : 0;
+            int firstLength =
+                length == maxLength ? EntryCodec.getStoredLength(bytes, 0, segment) : 0;
             if (firstLength > length && firstLength <= remainingLength) {
               readEntries(firstLength);
             } else {
@@ -100,7 +101,7 @@ public final class FileScanner {
       for (int count = 0;
           count < MAX_ENTRY_COUNT
               && remainingBytes > 0
-              && codec.isIntact(bytes, offset, length, segment, start + offset);
+              && codec.tryOpenEntry(bytes, offset, length, segment, start + offset);
           count++) {
         Key key = EntryCodec.getKey(bytes, offset);
         byte[] record = findCurrentRecord(key, bytes, offset);
@@ -113,7 +114,7 @@ public final class FileScanner {
           entries.add(new ScanPage.Entry(key, record));
           remainingBytes -= key.getBytes().length + record.length;
         }
-        offset += EntryCodec.getLength(bytes, offset);
+        offset += EntryCodec.getStoredLength(bytes, offset, segment);
       }
       long address = segment.getAddress(start + offset);
       // The file of a retired segment may have been reused, which is no damage.

@@ -1,6 +1,7 @@
 package io.lineal.store.log;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.disk.CorruptStoreException;
@@ -39,8 +40,8 @@ final class LogRecovery {
   }
 
   /** Returns the store's manifest, which is empty for a new store. */
-  Manifest readManifest(ManifestFiles files, SlotRange slots) throws IOException {
-    Manifest manifest = files.open();
+  Manifest readManifest(ManifestFiles files, SlotRange slots, Keyring keyring) throws IOException {
+    Manifest manifest = files.open(keyring);
     if (manifest == null) {
       if (!unlistedFiles.isEmpty()) {
         throw new CorruptStoreException("both manifests of " + directory + " are damaged", null);
@@ -133,7 +134,7 @@ final class LogRecovery {
     int[] offsets = new int[end - first];
     for (int index = first; index < end; index++) {
       int offset = DeltaTable.getOffset(locations[index]) - start;
-      if (codec.isIntact(runBytes, offset, length, segment, start + offset)
+      if (codec.tryOpenEntry(runBytes, offset, length, segment, start + offset)
           && EntryCodec.getRecordLength(runBytes, offset) > RecordFormat.HEADER_BYTES) {
         offsets[keys.size()] = offset;
         keys.add(EntryCodec.getKey(runBytes, offset));

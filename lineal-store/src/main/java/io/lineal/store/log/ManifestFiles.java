@@ -1,10 +1,13 @@
 package io.lineal.store.log;
 
+import io.lineal.encryption.Keyring;
 import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,17 +25,23 @@ final class ManifestFiles {
   /** In the order of writing: the last has the latest manifest that is known to be durable. */
   private final List<StoreFile> files = new ArrayList<>();
 
+  private final Set<Long> openedKeyIds = new HashSet<>();
+
   ManifestFiles(StoreDirectory directory) {
     this.directory = directory;
   }
 
   /** Opens the copies, and returns the later intact manifest, if there is one. */
-  @Nullable Manifest open() throws IOException {
+  @Nullable Manifest open(Keyring keyring) throws IOException {
     Manifest latest = null;
     for (String name : NAMES) {
       StoreFile file = directory.openFile(name);
       files.addFirst(file);
-      Manifest manifest = Manifest.decode(readCopy(file), directory + "/" + name);
+      byte[] bytes = readCopy(file);
+      Manifest manifest = Manifest.decode(bytes, directory + "/" + name, keyring);
+      if (manifest != null) {
+        openedKeyIds.add(Manifest.getMasterKeyId(bytes));
+      }
       if (manifest != null && (latest == null || manifest.revision() > latest.revision())) {
         latest = manifest;
         files.addLast(files.removeFirst());
@@ -41,16 +50,28 @@ final class ManifestFiles {
     return latest;
   }
 
+  /** Returns the master keys of the copies that {@link #open} read. It does not block. */
+  Set<Long> getOpenedKeyIds() {
+    return openedKeyIds;
+  }
+
   /** Makes the manifest that {@link #open} returned durable; its writer may have been killed. */
   void syncLatest() throws IOException {
     files.getLast().sync();
     directory.sync();
   }
 
-  /** After a failure it may be called again with the same {@code manifest}. */
-  void write(byte[] manifest) throws IOException {
+  /**
+   * After a failure it may be called again with the same {@code manifest}.
+   *
+   * @param truncates true to erase the end of an earlier, longer manifest
+   */
+  void write(byte[] manifest, boolean truncates) throws IOException {
     for (int count = 0; count < NAMES.size(); count++) {
       files.getFirst().write(0, manifest, manifest.length);
+      if (truncates) {
+        files.getFirst().truncate(manifest.length);
+      }
       files.getFirst().sync();
       files.addLast(files.removeFirst());
     }

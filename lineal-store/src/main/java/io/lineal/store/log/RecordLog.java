@@ -3,17 +3,22 @@ package io.lineal.store.log;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreDirectory;
+import io.lineal.store.disk.StoreFile;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.disk.WriteQueue;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordLog {
   public static final int FORMAT_VERSION = Manifest.FORMAT_VERSION;
+  public static final int ENCRYPTED_FORMAT_VERSION = Manifest.ENCRYPTED_FORMAT_VERSION;
 
   private static final long MAX_SUBMITTED_BYTES = 2 << 20;
 
@@ -37,6 +43,8 @@ public final class RecordLog {
   private final StoreTasks tasks;
   private final WriteQueue writes;
   private final ManifestFiles manifestFiles;
+  private final ManifestWriter manifestWriter;
+  private final Keyring keyring;
   private final SegmentFiles segmentFiles;
   private final LogContents contents;
   private final SegmentTable segments;
@@ -69,13 +77,16 @@ public final class RecordLog {
       int segmentBytes,
       PagePool pool,
       StoreTasks tasks,
-      Executor writeThreads) {
+      Executor writeThreads,
+      Keyring keyring) {
     this.directory = directory;
     this.slots = slots;
     this.segmentBytes = segmentBytes;
     this.tasks = tasks;
     writes = new WriteQueue(tasks, writeThreads);
     manifestFiles = new ManifestFiles(directory);
+    manifestWriter = new ManifestWriter(manifestFiles, writes, keyring);
+    this.keyring = keyring;
     segmentFiles = new SegmentFiles(directory, writes);
     writer = new SegmentWriter(writes, codec, segmentBytes);
     contents = new LogContents(pool, slots.getSlotCount());
@@ -90,9 +101,11 @@ public final class RecordLog {
       int segmentBytes,
       PagePool pool,
       StoreTasks tasks,
-      Executor writeThreads)
+      Executor writeThreads,
+      Keyring keyring)
       throws IOException {
-    RecordLog log = new RecordLog(directory, slots, segmentBytes, pool, tasks, writeThreads);
+    RecordLog log =
+        new RecordLog(directory, slots, segmentBytes, pool, tasks, writeThreads, keyring);
     try {
       log.recover();
       return log;
@@ -114,7 +127,7 @@ public final class RecordLog {
 
   private void recover() throws IOException {
     LogRecovery recovery = new LogRecovery(directory);
-    Manifest manifest = recovery.readManifest(manifestFiles, slots);
+    Manifest manifest = recovery.readManifest(manifestFiles, slots, keyring);
     for (Segment segment : manifest.segments()) {
       segmentFiles.openExisting(segment);
       segments.addSegment(segment);
@@ -195,9 +208,8 @@ public final class RecordLog {
   public void appendRecord(Key key, byte[] record, int length) {
     SegmentWriter.Buffer buffer =
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
-    int entryLength =
-        EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
-    addRecordEntry(buffer, key, record, length, entryLength);
+    EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
+    addRecordEntry(buffer, key, record, length);
   }
 
   /** Like {@link #appendRecord}, with the body that {@link EntryCodec} would store. */
@@ -208,19 +220,17 @@ public final class RecordLog {
     int offset = buffer.getEndIndex();
     System.arraycopy(
         body, bodyOffset, buffer.bytes(), EntryCodec.getBodyOffset(key, offset), bodyLength);
-    int entryLength = EntryCodec.encodeHeader(key, length, bodyLength, buffer.bytes(), offset);
-    addRecordEntry(buffer, key, record, length, entryLength);
+    EntryCodec.encodeHeader(key, length, bodyLength, buffer.bytes(), offset);
+    addRecordEntry(buffer, key, record, length);
   }
 
-  private void addRecordEntry(
-      SegmentWriter.Buffer buffer, Key key, byte[] record, int length, int entryLength) {
+  private void addRecordEntry(SegmentWriter.Buffer buffer, Key key, byte[] record, int length) {
     contents.addEntry(
         key,
         writer.addEntry(
             buffer,
             key,
             IndexEntry.describeRecord(record, length, contents.computeFieldMask(record)),
-            entryLength,
             RecordFormat.getExpiryMillis(record, 0)));
   }
 
@@ -321,10 +331,10 @@ public final class RecordLog {
     IndexEntry description =
         IndexEntry.describeRecord(
             header, EntryCodec.getRecordLength(bytes, offset), FieldNames.UNKNOWN);
-    int length = EntryCodec.getLength(bytes, offset);
+
     long location =
         DeltaTable.encodeLocation(
-            writer.addEntry(buffer, key, description, length, RecordFormat.NO_EXPIRY));
+            writer.addEntry(buffer, key, description, RecordFormat.NO_EXPIRY));
     contents.moveDelta(cell, location);
     return location;
   }
@@ -345,8 +355,7 @@ public final class RecordLog {
       callback.handleRecord(Bytes.EMPTY, 0, true);
     } else if (!tryReadFromDisk(key, entry, callback)) {
       SegmentWriter.Buffer buffer =
-          requireNonNull(
-              writer.findBuffer(segments.getSegment(entry.fileNumber()), entry.offset()));
+          writer.openUnwrittenEntry(segments.getSegment(entry.fileNumber()), entry);
       decodeRecord(key, buffer.bytes(), entry.offset() - buffer.fileOffset(), callback);
     }
   }
@@ -372,7 +381,7 @@ public final class RecordLog {
           // A sealed segment only loses entries, so an unchanged count saves an index lookup.
           if (segment.recordBytes != liveBytes && !isCurrent(key, entry, segment)) {
             readRecord(key, callback);
-          } else if (codec.isIntact(bytes, 0, length, segment, entry.offset())) {
+          } else if (codec.tryOpenEntry(bytes, 0, length, segment, entry.offset())) {
             decodeRecord(key, bytes, 0, callback);
           } else {
             IndexEntry current = requireNonNull(index.find(key));
@@ -426,6 +435,19 @@ public final class RecordLog {
         + segmentFiles.getSpareBytes();
   }
 
+  /** Returns the size of the files, by the name of their master key. */
+  public Map<String, Long> getBytesByMasterKey() {
+    Map<String, Long> bytes = new TreeMap<>();
+    for (Segment segment : segmentFiles.getStoredSegments()) {
+      bytes.merge(
+          MasterKey.formatId(segment.getMasterKeyId()), (long) segment.getLength(), Long::sum);
+    }
+    for (long keyId : manifestWriter.listKeyIds()) {
+      bytes.merge(MasterKey.formatId(keyId), (long) StoreFile.BLOCK_BYTES, Long::sum);
+    }
+    return bytes;
+  }
+
   /** Frees the index, and closes the files in the background. The tasks must have stopped. */
   public CompletableFuture<?> close() {
     writer.shareBuffers(new WriteBuffers());
@@ -477,25 +499,26 @@ public final class RecordLog {
           (record, length, _) -> appendRecord(key, record, length));
       return;
     }
-    SegmentWriter.Buffer buffer = reserveRoom(entry.length());
-    System.arraycopy(source, offset, buffer.bytes(), buffer.getEndIndex(), entry.length());
+    int entryLength = EntryCodec.getLength(source, offset);
+    SegmentWriter.Buffer buffer = reserveRoom(entryLength);
+    System.arraycopy(source, offset, buffer.bytes(), buffer.getEndIndex(), entryLength);
     // Only a record without a field mask can have an expiry time, so others are not decompressed.
     long expiryMillis =
         entry.fieldMask() == FieldNames.UNKNOWN
             ? codec.decodeExpiryMillis(source, offset)
             : RecordFormat.NO_EXPIRY;
-    contents.addEntry(key, writer.addEntry(buffer, key, entry, entry.length(), expiryMillis));
+    contents.addEntry(key, writer.addEntry(buffer, key, entry, expiryMillis));
   }
 
   /** Hides the key's entries, all of which are in segments before {@code endOrdinal}. */
   void appendRemoval(Key key, long endOrdinal) {
     SegmentWriter.Buffer buffer =
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, Long.BYTES));
-    int length = EntryCodec.encodeRemoval(key, endOrdinal, buffer.bytes(), buffer.getEndIndex());
+    EntryCodec.encodeRemoval(key, endOrdinal, buffer.bytes(), buffer.getEndIndex());
     contents.addEntry(
         key,
         writer.addEntry(
-            buffer, key, IndexEntry.describeRemoval(endOrdinal), length, RecordFormat.NO_EXPIRY));
+            buffer, key, IndexEntry.describeRemoval(endOrdinal), RecordFormat.NO_EXPIRY));
   }
 
   /** Returns true if the index still refers to {@code entry}, and its file was not reused. */
@@ -542,16 +565,35 @@ public final class RecordLog {
     segmentFiles.deleteSpares(tasks.getNanos() - maxAgeNanos);
   }
 
+  boolean hasInactiveKey(Segment segment) {
+    return segment.getMasterKeyId() != keyring.getActiveKeyId();
+  }
+
+  /** Gives the active master key to the files that the cleaner does not rewrite. */
+  void applyActiveKey() {
+    Segment open = writer.getSegment();
+    if (open != null && hasInactiveKey(open)) {
+      commit(() -> {});
+    } else if (manifestWriter.isKeyOutdated(segments.getSealedSegments())) {
+      writeManifest(() -> {});
+    }
+    segmentFiles.deleteSparesOfOtherKeys(keyring.getActiveKeyId());
+  }
+
   private SegmentWriter.Buffer reserveRoom(int maxLength) {
     changeCount++;
     Segment segment = writer.getSegment();
-    if (segment != null && writer.isFull(segment, maxLength)) {
+    if (segment != null && (writer.isFull(segment, maxLength) || hasInactiveKey(segment))) {
       commit(() -> {});
       segment = null;
     }
     if (segment == null) {
       int salt = ThreadLocalRandom.current().nextInt();
-      segment = segmentFiles.createSegment(nextOrdinal++, salt, tasks.getWallMillis());
+      MasterKey masterKey = keyring.findActiveKey();
+      segmentFiles.deleteSparesOfOtherKeys(MasterKey.getIdOf(masterKey));
+      segment =
+          segmentFiles.createSegment(
+              nextOrdinal++, salt, tasks.getWallMillis(), writer.selectDataKey(masterKey));
       segments.addSegment(segment);
     }
     return writer.reserveRoom(segment, maxLength);
@@ -563,14 +605,13 @@ public final class RecordLog {
   }
 
   private void writeManifest(Runnable onDurable) {
-    byte[] bytes =
+    manifestWriter.submitManifest(
         new Manifest(
-                ++revision,
-                slots,
-                segments.getSealedSegments(),
-                contents.fieldNames.getNames(),
-                metadata)
-            .encode();
-    writes.submit(() -> manifestFiles.write(bytes), onDurable);
+            ++revision,
+            slots,
+            segments.getSealedSegments(),
+            contents.fieldNames.getNames(),
+            metadata),
+        onDurable);
   }
 }

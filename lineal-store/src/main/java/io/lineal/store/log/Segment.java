@@ -2,6 +2,9 @@ package io.lineal.store.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.encryption.DataKey;
+import io.lineal.encryption.Encryptor;
+import io.lineal.encryption.MasterKey;
 import io.lineal.store.disk.StoreFile;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,10 @@ public final class Segment {
   final int salt;
 
   final long createdMillis;
+
+  /** Null if the segment is not encrypted. */
+  final @Nullable DataKey key;
+
   int dataLength;
   int summaryLength;
   int summaryChecksum;
@@ -64,7 +71,8 @@ public final class Segment {
    */
   private final BitSet deadMarks = new BitSet(0);
 
-  Segment(int fileNumber, long ordinal, int salt, long createdMillis) {
+  Segment(int fileNumber, long ordinal, int salt, long createdMillis, @Nullable DataKey key) {
+    this.key = key;
     this.fileNumber = fileNumber;
     this.ordinal = ordinal;
     this.salt = salt;
@@ -77,6 +85,15 @@ public final class Segment {
 
   StoreFile getFile() {
     return requireNonNull(file);
+  }
+
+  long getMasterKeyId() {
+    return key == null ? MasterKey.NO_KEY_ID : key.getMasterKey().getId();
+  }
+
+  /** Returns the length of what follows each entry. */
+  int getTagLength() {
+    return key == null ? 0 : Encryptor.TAG_BYTES;
   }
 
   /** Returns a number that orders the entries of a store by when they were written. */

@@ -2,6 +2,7 @@ package io.lineal.store.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.encryption.DataKey;
 import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreFile;
 import io.lineal.store.disk.WriteQueue;
@@ -9,8 +10,12 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, reuses and deletes the files of segments. Overwriting a spare file allocates no blocks,
@@ -25,6 +30,9 @@ final class SegmentFiles {
   private final BitSet usedNumbers = new BitSet();
   private final Deque<Segment> spares = new ArrayDeque<>();
 
+  /** The latest segment of each file, until its deletion has completed. */
+  private final Set<Segment> storedSegments = new HashSet<>();
+
   SegmentFiles(StoreDirectory directory, WriteQueue writes) {
     this.directory = directory;
     this.writes = writes;
@@ -33,20 +41,23 @@ final class SegmentFiles {
   /** Opens the file of a segment that the manifest lists. It blocks. */
   void openExisting(Segment segment) throws IOException {
     usedNumbers.set(segment.fileNumber);
+    storedSegments.add(segment);
     openFile(segment);
   }
 
   /** Returns a segment whose file is open when the writes submitted later run. */
-  Segment createSegment(long ordinal, int salt, long createdMillis) {
+  Segment createSegment(long ordinal, int salt, long createdMillis, @Nullable DataKey key) {
     Segment spare = spares.pollFirst();
     int fileNumber = spare == null ? usedNumbers.nextClearBit(0) : spare.fileNumber;
-    Segment segment = new Segment(fileNumber, ordinal, salt, createdMillis);
+    Segment segment = new Segment(fileNumber, ordinal, salt, createdMillis, key);
+    storedSegments.add(segment);
     if (spare == null) {
       usedNumbers.set(fileNumber);
       writes.submit(() -> openFile(segment), () -> {});
       writes.submitSync(directory::sync);
     } else {
       segment.file = spare.file;
+      storedSegments.remove(spare);
     }
     return segment;
   }
@@ -56,14 +67,28 @@ final class SegmentFiles {
     segment.releaseNanos = nowNanos;
     spares.addLast(segment);
     if (spares.size() > MAX_SPARE_COUNT) {
-      deleteFile(spares.removeFirst().fileNumber);
+      deleteFile(spares.removeFirst());
     }
   }
 
   void deleteSpares(long releasedBeforeNanos) {
     while (!spares.isEmpty() && spares.getFirst().releaseNanos - releasedBeforeNanos < 0) {
-      deleteFile(spares.removeFirst().fileNumber);
+      deleteFile(spares.removeFirst());
     }
+  }
+
+  /** A spare keeps its old entries until they are overwritten, even once it is reused. */
+  void deleteSparesOfOtherKeys(long masterKeyId) {
+    for (Segment spare : List.copyOf(spares)) {
+      if (spare.getMasterKeyId() != masterKeyId) {
+        spares.remove(spare);
+        deleteFile(spare);
+      }
+    }
+  }
+
+  Set<Segment> getStoredSegments() {
+    return storedSegments;
   }
 
   long getSpareBytes() {
@@ -81,13 +106,14 @@ final class SegmentFiles {
     segment.file = file;
   }
 
-  private void deleteFile(int fileNumber) {
+  private void deleteFile(Segment segment) {
+    int fileNumber = segment.fileNumber;
     usedNumbers.clear(fileNumber);
     writes.submit(
         () -> {
           directory.deleteFile(Segment.getFileName(fileNumber));
           requireNonNull(openFiles.remove(fileNumber)).close();
         },
-        () -> {});
+        () -> storedSegments.remove(segment));
   }
 }

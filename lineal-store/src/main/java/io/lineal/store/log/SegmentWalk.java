@@ -200,7 +200,7 @@ final class SegmentWalk {
       return;
     }
     int offset = entry.offset() - start;
-    boolean intact = codec.isIntact(bytes, offset, length, segment, entry.offset());
+    boolean intact = codec.tryOpenEntry(bytes, offset, length, segment, entry.offset());
     boolean hasDamagedDelta = log.hasDamagedDelta(item.key());
     if (intact) {
       visitor.visitRecord(item.key(), entry, bytes, offset);

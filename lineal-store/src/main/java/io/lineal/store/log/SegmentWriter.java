@@ -2,7 +2,11 @@ package io.lineal.store.log;
 
 import static io.lineal.store.disk.StoreFile.BLOCK_BYTES;
 import static io.lineal.store.disk.StoreFile.alignToBlock;
+import static java.util.Objects.requireNonNull;
 
+import io.lineal.encryption.DataKey;
+import io.lineal.encryption.Encryptor;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.Key;
 import io.lineal.store.disk.WriteQueue;
 import java.util.ArrayDeque;
@@ -31,6 +35,10 @@ final class SegmentWriter {
   private final Deque<Buffer> unwrittenBuffers = new ArrayDeque<>();
   private WriteBuffers buffers = new WriteBuffers();
   private @Nullable Buffer buffer;
+
+  /** Has the key of the open segment. It is never one that an earlier process has used. */
+  private @Nullable Encryptor encryptor;
+
   private long submittedBytes;
 
   /** The bytes of {@code segment} from {@code fileOffset} on. */
@@ -64,15 +72,34 @@ final class SegmentWriter {
     return buffer == null ? null : buffer.segment();
   }
 
+  /** Returns the data key for the next segment, or null if {@code masterKey} is. */
+  @Nullable DataKey selectDataKey(@Nullable MasterKey masterKey) {
+    if (masterKey == null) {
+      encryptor = null;
+      return null;
+    }
+    if (encryptor == null
+        || encryptor.isExhausted()
+        || encryptor.getKey().getMasterKey().getId() != masterKey.getId()) {
+      encryptor = new Encryptor(masterKey);
+    }
+    return encryptor.getKey();
+  }
+
   /** Returns true if an entry of {@code maxLength} belongs in the next segment. */
   boolean isFull(Segment segment, int maxLength) {
-    int summaryLength = summary.getLength() + Summary.MAX_ITEM_BYTES;
-    return alignToBlock(segment.dataLength + maxLength) + summaryLength > segmentBytes
+    int summaryLength =
+        summary.getLength()
+            + Summary.MAX_ITEM_BYTES
+            + (segment.key == null ? 0 : Encryptor.ENVELOPE_BYTES);
+    return alignToBlock(segment.dataLength + maxLength + segment.getTagLength()) + summaryLength
+            > segmentBytes
         || summaryLength > segmentBytes / SEGMENT_BYTES_PER_SUMMARY_BYTE;
   }
 
-  /** Returns a buffer of {@code segment} that has room for {@code maxLength} more bytes. */
-  Buffer reserveRoom(Segment segment, int maxLength) {
+  /** Returns a buffer of {@code segment} that has room for an entry of {@code maxEntryLength}. */
+  Buffer reserveRoom(Segment segment, int maxEntryLength) {
+    int maxLength = maxEntryLength + segment.getTagLength();
     Buffer current = buffer;
     if (current != null && current.getEndIndex() + maxLength <= current.bytes().length) {
       return current;
@@ -98,12 +125,17 @@ final class SegmentWriter {
   }
 
   /** Adds the entry that the caller has encoded at the end of {@code target}. */
-  IndexEntry addEntry(
-      Buffer target, Key key, IndexEntry description, int length, long expiryMillis) {
+  IndexEntry addEntry(Buffer target, Key key, IndexEntry description, long expiryMillis) {
     Segment segment = target.segment();
+    int length = EntryCodec.getStoredLength(target.bytes(), target.getEndIndex(), segment);
     IndexEntry entry = description.withLocation(segment.fileNumber, segment.dataLength, length);
-    codec.putChecksum(target.bytes(), target.getEndIndex(), segment, segment.dataLength);
+
     summary.add(key, entry, EntryCodec.isDelta(target.bytes(), target.getEndIndex()), expiryMillis);
+    if (encryptor != null) {
+      EntryCodec.encryptEntry(
+          target.bytes(), target.getEndIndex(), encryptor, segment, segment.dataLength);
+    }
+    codec.putChecksum(target.bytes(), target.getEndIndex(), segment, segment.dataLength);
     segment.dataLength += length;
     return entry;
   }
@@ -117,6 +149,9 @@ final class SegmentWriter {
     buffer = null;
     submitBuffer(last);
     Segment segment = last.segment();
+    if (encryptor != null) {
+      summary.encrypt(encryptor, segment);
+    }
     segment.summaryLength = summary.getLength();
     segment.summaryChecksum = summary.computeChecksum(segment);
     // Full segments get one length, so that a reused file neither grows nor shrinks.
@@ -141,6 +176,20 @@ final class SegmentWriter {
       }
     }
     return null;
+  }
+
+  /** Returns a buffer with the plaintext of an entry that has not been written. */
+  Buffer openUnwrittenEntry(Segment segment, IndexEntry entry) {
+    Buffer source = requireNonNull(findBuffer(segment, entry.offset()));
+    if (segment.key == null) {
+      return source;
+    }
+    int start = entry.offset() - source.fileOffset();
+    byte[] copy = Arrays.copyOfRange(source.bytes(), start, start + entry.length());
+    if (!codec.tryOpenEntry(copy, 0, copy.length, segment, entry.offset())) {
+      throw new IllegalStateException("a write buffer has a damaged entry at " + entry.offset());
+    }
+    return new Buffer(segment, entry.offset(), copy);
   }
 
   /** Returns the memory of the writes that the disk has not completed. */

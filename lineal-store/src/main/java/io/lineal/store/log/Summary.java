@@ -1,5 +1,8 @@
 package io.lineal.store.log;
 
+import io.lineal.encryption.DataKey;
+import io.lineal.encryption.Decryptor;
+import io.lineal.encryption.Encryptor;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import java.util.Arrays;
@@ -10,10 +13,17 @@ import java.util.zip.CRC32C;
  * a varint of twice the key length, plus 1 for a delta; the key, the varint sites, and the varints
  * entry length, record length, version, sequence, field mask and expiry time. The expiry time is 0,
  * for never.
+ *
+ * <p>An encrypted segment has it in an {@linkplain Encryptor#encryptEnvelope envelope}, so that the
+ * file names its key.
  */
 final class Summary {
   static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 8 * ByteCursor.MAX_VARINT_BYTES;
 
+  /** Above the offset of every entry. */
+  private static final int NONCE_OFFSET = Integer.MAX_VALUE;
+
+  private final Decryptor decryptor = new Decryptor();
   private byte[] bytes = new byte[MAX_ITEM_BYTES];
   private int length;
 
@@ -84,7 +94,27 @@ final class Summary {
     ensureCapacity(sourceLength);
     System.arraycopy(source, 0, bytes, 0, sourceLength);
     length = sourceLength;
-    return length == segment.summaryLength && computeChecksum(segment) == segment.summaryChecksum;
+    return length == segment.summaryLength
+        && computeChecksum(segment) == segment.summaryChecksum
+        && tryDecrypt(segment);
+  }
+
+  /** Replaces the items by their stored form. */
+  void encrypt(Encryptor encryptor, Segment segment) {
+    byte[] envelope = encryptor.encryptEnvelope(segment.ordinal, NONCE_OFFSET, bytes, length, 0);
+    length = envelope.length;
+    ensureCapacity(length);
+    System.arraycopy(envelope, 0, bytes, 0, length);
+  }
+
+  private boolean tryDecrypt(Segment segment) {
+    DataKey key = segment.key;
+    if (key == null) {
+      return true;
+    }
+    System.arraycopy(bytes, DataKey.WRAPPED_BYTES, bytes, 0, length - DataKey.WRAPPED_BYTES);
+    length -= Encryptor.ENVELOPE_BYTES;
+    return decryptor.tryDecrypt(key, segment.ordinal, NONCE_OFFSET, bytes, 0, length);
   }
 
   /** Derives the summary from the entries in {@code data}, and returns false if one is damaged. */
@@ -92,8 +122,8 @@ final class Summary {
     EntryCodec codec = new EntryCodec();
     int offset = 0;
     clear();
-    while (codec.isIntact(data, offset, dataLength, segment, offset)) {
-      int entryLength = EntryCodec.getLength(data, offset);
+    while (codec.tryOpenEntry(data, offset, dataLength, segment, offset)) {
+      int entryLength = EntryCodec.getStoredLength(data, offset, segment);
       add(
           EntryCodec.getKey(data, offset),
           codec.describeEntry(data, offset).withLocation(segment.fileNumber, offset, entryLength),

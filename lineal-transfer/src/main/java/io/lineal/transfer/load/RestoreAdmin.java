@@ -17,6 +17,7 @@ import io.lineal.protocol.admin.ReplicaCommand.CloseForRestore;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
 import io.lineal.protocol.admin.ReplicaCommand.StartLoad;
 import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
+import io.lineal.status.EncryptionStatus;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,6 +58,13 @@ public record RestoreAdmin(Admin admin) {
             .anyMatch(status -> status.formats().getOrDefault("log_entry", 0) >= currentVersion)
         ? FormatLevel.CURRENT
         : FormatLevel.PREVIOUS;
+  }
+
+  /** Returns true if a node of this site encrypts the data that it stores. */
+  public boolean isEncrypting() throws IOException, InterruptedException {
+    return fetchStatuses().stream()
+        .map(NodeStatus::encryption)
+        .anyMatch(node -> node != null && !node.activeKey().equals(EncryptionStatus.NO_KEY));
   }
 
   /** Returns the latest phase of any partition. */
