@@ -112,6 +112,9 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [Security](security.md)
 - [Encryption at rest](encryption.md)
+- [Allowed fields, and what reveals a hidden one](allowed-fields.md)
+- [An audit log that a flood cannot empty](audit-log.md)
+- [Revoking certificates by name and time](revocation.md)
 - [Addresses are hints, identities are checked](identities-and-addresses.md)
 - [Private data files](private-files.md)
 - [Malformed messages between storage nodes](malformed-peer-messages.md)

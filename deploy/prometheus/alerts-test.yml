@@ -94,6 +94,19 @@ tests:
             exp_annotations:
               summary: Queue node q is down or catching up, so eu tolerates one loss fewer.
 
+  - name: an audit log is reported once it has failed for a minute
+    interval: 1m
+    input_series:
+      - {series: 'lineal_audit_log_failing{site="eu", node="a"}', values: 0 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LinealAuditLogFailing}
+      - eval_time: 2m
+        alertname: LinealAuditLogFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, node: a}
+            exp_annotations:
+              summary: a cannot write its audit log.
+
   - name: a certificate is reported 30 days before it expires
     interval: 1m
     input_series:

@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "The key indexes of {{ $labels.node }} take over three quarters of storage.cache_size."
 
+      - alert: LinealAuditLogFailing
+        expr: max by (site, node) (lineal_audit_log_failing) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot write its audit log."
+
       - alert: LinealCertificateExpiring
         expr: min by (site, node) (lineal_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

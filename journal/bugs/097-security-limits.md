@@ -27,4 +27,5 @@ As on every other port, the accepting side checks only the CA. `ReloadTest.match
 to an identity with the `admin` right. Sampling only the replies with a record was rejected on paper: it would hide refused requests and a storm of misses from the operator too.
 A report for another identity costs up to 200 local reads for each node. `DiagnosisTest.absentKeyIsShownOnlyToAnAdmin` tests it; the other tests of that class now create the keys that they expect.
 
-**Open, with no attempt.** Node certificates cannot be revoked; that needs a revocation list, which is not planned. `SecuredPortsTest.refusesANodeCertificateThatWasReplaced` is expected to fail.
+**Fixed: revocation.** `certs revoke` revokes a node's certificates, and nodes close their connections; see [the entry](../revocation.md). `SecuredPortsTest.refusesANodeCertificateThatWasReplaced`
+now runs that command after the renewal, and passes. A renewal alone revokes nothing, because a host may get the list before the new certificate.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +20,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "certs", description = "Creates and rotates a cluster's CA and node certificates.")
+@Command(
+    name = "certs",
+    description = "Creates, rotates and revokes a cluster's CA and node certificates.")
 final class CertsCommand {
   private static final int MAX_VALIDITY_DAYS = 3650;
 
-  record Entry(String subject, String issuer, String serial, String expires) {}
+  record Entry(String subject, String issuer, String serial, String expires, boolean revoked) {}
 
   static final class Validity {
     @Option(
@@ -42,7 +45,7 @@ final class CertsCommand {
 
   @Command(
       name = "create",
-      description = "Creates the CA and the node certificates that are missing.")
+      description = "Creates the CA and the node certificates that are missing or revoked.")
   void createCertificates(@Mixin SecurityTarget target, @Mixin Validity validity)
       throws IOException {
     try (SecurityAdmin admin = target.openAdmin()) {
@@ -67,6 +70,28 @@ final class CertsCommand {
       for (NodeConfig node : nodes) {
         admin.renewCertificate(node, validity.getDuration());
       }
+      printCertificates(admin, false);
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description =
+          "Revokes all certificates that nodes have had. Distribute revoked.toml to all nodes.")
+  void revokeCertificates(
+      @Mixin SecurityTarget target,
+      @Option(
+              names = "--keep-current",
+              description = "Revokes only those that 'renew' has replaced.")
+          boolean keepsCurrent,
+      @Parameters(
+              paramLabel = "NODE",
+              arity = "1..*",
+              description = "Nodes, which may have been removed from the configuration.")
+          List<String> nodeNames)
+      throws IOException {
+    try (SecurityAdmin admin = target.openAdmin()) {
+      admin.revokeCertificates(nodeNames, keepsCurrent);
       printCertificates(admin, false);
     }
   }
@@ -102,22 +127,29 @@ final class CertsCommand {
   }
 
   private void printCertificates(SecurityAdmin admin, boolean json) throws IOException {
-    List<Entry> entries =
-        admin.readCertificates().stream().map(CertsCommand::describeCertificate).toList();
+    List<Entry> entries = new ArrayList<>();
+    for (X509Certificate certificate : admin.readCertificates()) {
+      entries.add(describeCertificate(certificate, admin.isRevoked(certificate)));
+    }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       Json.print(out, Map.of("certificates", entries));
     } else {
-      entries.forEach(entry -> out.printf("%-50s expires %s%n", entry.subject(), entry.expires()));
+      entries.forEach(
+          entry ->
+              out.printf(
+                  "%-50s %s%n",
+                  entry.subject(), entry.revoked() ? "revoked" : "expires " + entry.expires()));
     }
     out.flush();
   }
 
-  private static Entry describeCertificate(X509Certificate certificate) {
+  private static Entry describeCertificate(X509Certificate certificate, boolean isRevoked) {
     return new Entry(
         certificate.getSubjectX500Principal().getName(),
         certificate.getIssuerX500Principal().getName(),
         certificate.getSerialNumber().toString(16),
-        certificate.getNotAfter().toInstant().toString());
+        certificate.getNotAfter().toInstant().toString(),
+        isRevoked);
   }
 }

@@ -124,7 +124,7 @@ final class NodeCommand {
   @Command(
       name = "remove",
       description =
-          "Drains nodes, running or not, and removes them. With --directory, also stops them and deletes their data.")
+          "Drains nodes, running or not, removes them and revokes their certificates. With --directory, also stops them and deletes their data.")
   void removeNodes(
       @Mixin ClusterSelector cluster,
       @Mixin Wait wait,
@@ -133,6 +133,7 @@ final class NodeCommand {
           List<String> names)
       throws IOException {
     List<NodeConfig> nodes = findNodes(cluster, names);
+    ClusterConfig config = cluster.readConfig().orElseThrow();
     Optional<LocalClusterEditor> local = cluster.attachLocalCluster();
     if (local.isPresent()) {
       checkRemainingGroups(findSite(cluster, nodes), nodes);
@@ -142,8 +143,12 @@ final class NodeCommand {
         findSite(cluster, nodes),
         printer,
         admin -> admin.removeNodes(nodes, wait.timeout));
-    if (local.isPresent()) {
-      local.get().deleteNodes(nodes);
+    try {
+      if (local.isPresent()) {
+        local.get().deleteNodes(nodes);
+      }
+    } finally {
+      RemovedNodeRevoker.revokeCertificates(config, nodes, spec.commandLine().getErr());
     }
   }
 

@@ -54,14 +54,19 @@ abstract class SiteMembershipCommand implements Callable<Integer> {
   @Command(
       name = "remove",
       description =
-          "Drains a site under load, and removes it for good. With --directory, also stops its nodes and deletes their data.")
+          "Drains a site under load, removes it for good and revokes its certificates. With --directory, also stops its nodes and deletes their data.")
   static final class Remove extends SiteMembershipCommand {
     @Override
     void changeSites(String name, @Nullable LocalClusterEditor local) throws IOException {
       SiteMembershipAdmin admin = createAdmin();
       admin.removeSite(name);
-      if (local != null) {
-        local.deleteSite(name);
+      try {
+        if (local != null) {
+          local.deleteSite(name);
+        }
+      } finally {
+        RemovedNodeRevoker.revokeCertificates(
+            admin.config(), admin.config().getSite(name).listNodes(), getErrors());
       }
       printResult(admin.config().getSite(name), State.REMOVED);
     }
@@ -84,7 +89,11 @@ abstract class SiteMembershipCommand implements Callable<Integer> {
         cluster.readConfig().orElseThrow(),
         cluster::connectToSite,
         waitTimeout,
-        line -> spec.commandLine().getErr().printf("%s%n", line).flush());
+        line -> getErrors().printf("%s%n", line).flush());
+  }
+
+  final PrintWriter getErrors() {
+    return spec.commandLine().getErr();
   }
 
   final void printResult(SiteConfig site, State state) throws IOException {

@@ -268,7 +268,8 @@ final class ClusterPlanner {
         defaults.feedRetention(),
         defaults.tombstoneRetention(),
         defaults.generation(),
-        defaults.consistency());
+        defaults.consistency(),
+        defaults.auditStreamBytes());
   }
 
   private SiteConfig createSite(int site, int respPortCount) {

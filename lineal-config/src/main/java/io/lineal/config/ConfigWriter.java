@@ -1,6 +1,7 @@
 package io.lineal.config;
 
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.TreeMap;
 import org.tomlj.Toml;
 
@@ -24,7 +25,11 @@ final class ConfigWriter {
     config.securityDirectory().ifPresent(path -> writer.appendPath("security_directory", path));
     config.wanProxy().ifPresent(proxy -> writer.appendString("wan_proxy", proxy.toString()));
     writer.text.append('\n');
-    config.settings().toMap().forEach(writer::appendString);
+    Map<String, String> settings = config.settings().toMap();
+    // Release 0.2 stops at an unknown key.
+    settings.remove(
+        Settings.AUDIT_STREAM_SIZE, Settings.DEFAULTS.toMap().get(Settings.AUDIT_STREAM_SIZE));
+    settings.forEach(writer::appendString);
     config.sites().forEach(writer::appendSite);
     return writer.text.toString();
   }

@@ -23,6 +23,7 @@ import java.util.Set;
  * @param redisReadsLatest true if {@code LATEST} is required of all Redis reads
  * @param feedRetention how long a log entry is kept for feeds and incremental backups
  * @param tombstoneRetention how long a deleted key is kept before it may be purged
+ * @param auditStreamBytes the disk space of each stream of a node's audit log
  * @param generation selects the range of the cluster's versions; raised for each restore
  */
 public record Settings(
@@ -41,7 +42,8 @@ public record Settings(
     Duration feedRetention,
     Duration tombstoneRetention,
     int generation,
-    ConsistencyRules consistency) {
+    ConsistencyRules consistency,
+    long auditStreamBytes) {
 
   public static final String THREADS = "storage.threads";
   public static final String BATCH_INTERVAL = "storage.batch_interval";
@@ -62,6 +64,7 @@ public record Settings(
   public static final String DEFAULT_READ_LEVEL = "reads.default_level";
   public static final String REQUIRED_READ_LEVEL = "reads.required_level";
   public static final String DEFAULT_SITES = "writes.default_sites";
+  public static final String AUDIT_STREAM_SIZE = "audit.stream_size";
 
   static final int MAX_THREADS = 256;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
@@ -94,7 +97,8 @@ public record Settings(
           Duration.ofDays(1),
           Duration.ofDays(3),
           0,
-          ConsistencyRules.DEFAULTS);
+          ConsistencyRules.DEFAULTS,
+          64 * Units.MIB);
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
@@ -104,6 +108,7 @@ public record Settings(
     checkSize(COPY_BANDWIDTH, copyBytesPerSecond);
     checkSize(RETENTION_SIZE, retentionBytes);
     checkSize(MAX_SIZE, maxLogBytes);
+    checkSize(AUDIT_STREAM_SIZE, auditStreamBytes);
     checkDuration(APPEND_INTERVAL, appendInterval, Duration.ZERO);
     checkDuration(SUSPICION_TIMEOUT, suspicionTimeout, Duration.ofMillis(100));
     checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
@@ -148,7 +153,8 @@ public record Settings(
         new ConsistencyRules(
             ConsistencyRules.parseLevel(getValue(values, DEFAULT_READ_LEVEL)),
             ConsistencyRules.parseLevel(getValue(values, REQUIRED_READ_LEVEL)),
-            ConsistencyRules.parseSiteCount(getValue(values, DEFAULT_SITES))));
+            ConsistencyRules.parseSiteCount(getValue(values, DEFAULT_SITES))),
+        Units.parseSize(getValue(values, AUDIT_STREAM_SIZE)));
   }
 
   /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */
@@ -186,6 +192,7 @@ public record Settings(
     values.put(DEFAULT_READ_LEVEL, ConsistencyRules.formatLevel(consistency.getDefaultLevel()));
     values.put(REQUIRED_READ_LEVEL, ConsistencyRules.formatLevel(consistency.requiredReadLevel()));
     values.put(DEFAULT_SITES, Integer.toString(consistency.defaultSiteCount()));
+    values.put(AUDIT_STREAM_SIZE, Units.formatSize(auditStreamBytes));
     return values;
   }
 

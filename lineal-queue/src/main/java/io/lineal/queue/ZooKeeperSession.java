@@ -81,11 +81,9 @@ final class ZooKeeperSession implements AutoCloseable {
 
     Connection(Dialer dialer, QueueNodeIdentity expected, @Nullable NodeTls tls)
         throws IOException {
-      ZKClientConfig config = new ZKClientConfig();
+      ZKClientConfig config =
+          tls == null ? new ZKClientConfig() : ZooKeeperTls.createClientConfig(tls);
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-      if (tls != null) {
-        ZooKeeperTls.configureClient(config, tls);
-      }
       handle =
           new ZooKeeper(
               dialer.getTarget().toString(),

@@ -3,14 +3,16 @@ package io.lineal.queue;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.security.NodeTls;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
-import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ObservedClientSocket;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
@@ -47,14 +49,16 @@ public final class ZooKeeperTls {
   }
 
   /** Each ZooKeeper handle reads the files anew, and a handle is replaced when it disconnects. */
-  static void configureClient(ZKClientConfig config, NodeTls tls) throws IOException {
+  static ZKClientConfig createClientConfig(NodeTls tls) throws IOException {
+    ZKClientConfig config =
+        new ObservedClientSocket.Config(
+            channel -> tls.trackHandler(channel.pipeline().get(SslHandler.class)));
     config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
-    config.setProperty(
-        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
     config.setProperty("zookeeper.ssl.keyStore.type", "PEM");
     config.setProperty("zookeeper.ssl.trustStore.type", "PEM");
     config.setProperty("zookeeper.ssl.keyStore.location", tls.getCredentialFile().toString());
     config.setProperty("zookeeper.ssl.trustStore.location", tls.getTrustFile().toString());
+    return config;
   }
 
   /** Serves the quorum and election ports. */
@@ -84,6 +88,12 @@ public final class ZooKeeperTls {
     /** The handshake has verified the certificate, and no znode has an ACL that needs its name. */
     @Override
     public KeeperException.Code handleAuthentication(ServerCnxn connection, byte[] data) {
+      requireNonNull(serverTls)
+          .trackConnection(
+              ServerCnxn.class,
+              connection,
+              (X509Certificate) connection.getClientCertificateChain()[0],
+              revoked -> revoked.close(ServerCnxn.DisconnectReason.FAILED_HANDSHAKE));
       return KeeperException.Code.OK;
     }
   }

@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -46,7 +47,7 @@ public record CertificateAuthority(Credential credential) {
     try {
       KeyPair keys = generateKeys();
       X509v3CertificateBuilder builder =
-          createBuilder(subject, subject, keys.getPublic(), expiry)
+          createBuilder(subject, subject, keys.getPublic(), computeStartTime(), expiry)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new CertificateAuthority(
@@ -58,6 +59,16 @@ public record CertificateAuthority(Credential credential) {
 
   /** Creates a key and a certificate with which a node acts as a TLS server and as a TLS client. */
   public Credential issueCredential(String nodeName, String host, Instant expiry)
+      throws IOException {
+    return issueCredential(nodeName, host, computeStartTime(), expiry);
+  }
+
+  /** Returns the usual {@code notBefore} of a certificate that is issued now. */
+  static Instant computeStartTime() {
+    return Instant.now().minus(BACKDATING).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  Credential issueCredential(String nodeName, String host, Instant startTime, Instant expiry)
       throws IOException {
     X509Certificate issuer = credential.certificate();
     int hostType =
@@ -72,6 +83,7 @@ public record CertificateAuthority(Credential credential) {
                   issuer.getSubjectX500Principal(),
                   new X500Principal("CN=" + nodeName),
                   keys.getPublic(),
+                  startTime,
                   expiry)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -111,12 +123,12 @@ public record CertificateAuthority(Credential credential) {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Principal issuer, X500Principal subject, PublicKey key, Instant expiry)
+      X500Principal issuer, X500Principal subject, PublicKey key, Instant startTime, Instant expiry)
       throws GeneralSecurityException, IOException {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(SERIAL_BITS, RANDOM),
-            Date.from(Instant.now().minus(BACKDATING)),
+            Date.from(startTime),
             Date.from(expiry),
             subject,
             key)

@@ -27,6 +27,10 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
   /** Omits the key, so that it cannot reach a log. */
   @Override
   public String toString() {
+    return describe(certificate);
+  }
+
+  static String describe(X509Certificate certificate) {
     return String.format(
         Locale.ROOT,
         "%s, serial %x, valid until %s",

@@ -12,16 +12,24 @@ import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
-/** Follows a rotation on behalf of a library that keeps one {@link SSLContext} for its lifetime. */
+/**
+ * Follows rotations and revocations on behalf of a library that keeps one {@link SSLContext} for
+ * its lifetime.
+ */
 final class DelegatingContext extends SSLContext {
-  DelegatingContext(Supplier<SSLContext> current) {
-    super(new Delegate(current), current.get().getProvider(), current.get().getProtocol());
+  DelegatingContext(Supplier<SSLContext> current, RevocationEnforcer revocations) {
+    super(
+        new Delegate(current, revocations),
+        current.get().getProvider(),
+        current.get().getProtocol());
   }
 
   private static final class Delegate extends SSLContextSpi {
     private final Supplier<SSLContext> current;
+    private final RevocationEnforcer revocations;
 
-    Delegate(Supplier<SSLContext> current) {
+    Delegate(Supplier<SSLContext> current, RevocationEnforcer revocations) {
+      this.revocations = revocations;
       this.current = current;
     }
 
@@ -33,7 +41,7 @@ final class DelegatingContext extends SSLContext {
 
     @Override
     protected SSLSocketFactory engineGetSocketFactory() {
-      return current.get().getSocketFactory();
+      return new TrackingSocketFactory(current.get().getSocketFactory(), revocations);
     }
 
     @Override
@@ -43,12 +51,17 @@ final class DelegatingContext extends SSLContext {
 
     @Override
     protected SSLEngine engineCreateSSLEngine() {
-      return current.get().createSSLEngine();
+      return trackEngine(current.get().createSSLEngine());
     }
 
     @Override
     protected SSLEngine engineCreateSSLEngine(String host, int port) {
-      return current.get().createSSLEngine(host, port);
+      return trackEngine(current.get().createSSLEngine(host, port));
+    }
+
+    private SSLEngine trackEngine(SSLEngine engine) {
+      revocations.trackEngine(engine);
+      return engine;
     }
 
     @Override

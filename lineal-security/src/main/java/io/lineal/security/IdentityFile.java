@@ -178,7 +178,7 @@ final class IdentityFile {
             .orElse(WriteRequest.DEFAULT_SITE_COUNT));
   }
 
-  private static Instant parseInstant(String text) {
+  static Instant parseInstant(String text) {
     try {
       return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant(); // TOML allows both.
     } catch (DateTimeParseException e) {
@@ -187,7 +187,7 @@ final class IdentityFile {
     }
   }
 
-  private static String parseFormatVersion(String text) {
+  static String parseFormatVersion(String text) {
     if (!text.equals(FORMAT_VERSION)) {
       throw new IllegalArgumentException(
           "this release reads format %s, but found %s".formatted(FORMAT_VERSION, text));

@@ -1,10 +1,14 @@
 package io.lineal.security;
 
 import io.lineal.config.Address;
+import io.lineal.security.audit.AuditEvent;
+import io.lineal.security.audit.AuditLog;
+import io.lineal.security.audit.Origin;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +16,9 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -29,6 +35,9 @@ public final class NodeTls {
 
   private final Path credentialFile;
   private final Path trustFile;
+  private final Path revocationFile;
+  private final AuditLog auditLog;
+  private final RevocationEnforcer revocations;
   private final @Nullable String host;
   private final MemoryFile validatedCredential = new MemoryFile();
   private final MemoryFile validatedAuthorities = new MemoryFile();
@@ -36,11 +45,13 @@ public final class NodeTls {
 
   /** Uses the node's credential only as a client, for which its host does not matter. */
   public NodeTls(SecurityDirectory directory, String nodeName) throws IOException {
-    this(directory, nodeName, null);
+    this(directory, nodeName, null, AuditLog.DISCARDING);
   }
 
   /** Refuses, now and at each reload, a certificate that is not valid for {@code host}. */
-  NodeTls(SecurityDirectory directory, String nodeName, @Nullable String host) throws IOException {
+  NodeTls(SecurityDirectory directory, String nodeName, @Nullable String host, AuditLog auditLog)
+      throws IOException {
+    this.auditLog = auditLog;
     this.host = host;
     credentialFile = directory.getNodeFile(nodeName);
     trustFile = directory.getTrustFile();
@@ -48,7 +59,11 @@ public final class NodeTls {
       throw new IOException(
           credentialFile + " does not exist; create it with 'lineal certs create'");
     }
-    material = createMaterial(Pem.readCredential(credentialFile), Pem.readCertificates(trustFile));
+    revocationFile = directory.getRevocationFile();
+    revocations = new RevocationEnforcer(RevocationList.read(revocationFile), auditLog);
+    Credential credential = Pem.readCredential(credentialFile);
+    checkNotRevoked(credential);
+    material = createMaterial(credential, Pem.readCertificates(trustFile));
   }
 
   /** Returns a PEM file with the credential in use. The file on disk may have become invalid. */
@@ -60,14 +75,20 @@ public final class NodeTls {
     return material.credential().certificate().getNotAfter().toInstant();
   }
 
+  /** Returns false if this node's certificate has expired or is revoked. */
+  public boolean isCertificateValid() {
+    return !Instant.now().isAfter(getCertificateExpiry())
+        && !revocations.getList().isRevoked(material.credential().certificate());
+  }
+
   /** Like {@link #getCredentialFile}, for the trusted CAs. */
   public Path getTrustFile() throws IOException {
     return validatedAuthorities.write(Pem.formatCertificates(material.authorities()));
   }
 
-  /** Returns a context that follows every later rotation. */
+  /** Returns a context that follows every later rotation and revocation. */
   public SSLContext getContext() {
-    return new DelegatingContext(() -> material.context());
+    return new DelegatingContext(() -> material.context(), revocations);
   }
 
   public X509KeyManager getKeyManager() {
@@ -79,28 +100,49 @@ public final class NodeTls {
   }
 
   /** Creates the handler for a port that clients share with nodes; see {@link #isNode}. */
-  public SslHandler createServerHandler() {
+  public SslHandler createServerHandler(Channel channel) {
+    InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
     // The signatures of many handshakes must not delay the requests of an event loop.
-    return material
-        .channelServerContext()
-        .newHandler(PooledByteBufAllocator.DEFAULT, ForkJoinPool.commonPool());
+    return trackHandler(
+        material
+            .channelServerContext()
+            .newHandler(
+                PooledByteBufAllocator.DEFAULT,
+                peer == null ? null : peer.getHostString(),
+                peer == null ? -1 : peer.getPort(),
+                ForkJoinPool.commonPool()));
   }
 
   /** Creates the handler for a connection to the node at {@code address}. */
   public SslHandler createClientHandler(Address address) {
-    return material
-        .channelClientContext()
-        .newHandler(PooledByteBufAllocator.DEFAULT, address.host(), address.port());
+    return trackHandler(
+        material
+            .channelClientContext()
+            .newHandler(PooledByteBufAllocator.DEFAULT, address.host(), address.port()));
+  }
+
+  /**
+   * Closes the channel of {@code handler} once its peer's certificate is revoked, and returns it.
+   */
+  public SslHandler trackHandler(SslHandler handler) {
+    revocations.trackHandler(handler);
+    return handler;
+  }
+
+  /**
+   * Passes a library's {@code connection} to {@code closer} once {@code peer} is revoked. That must
+   * neither block nor refer to the connection.
+   */
+  public <T> void trackConnection(
+      Class<T> type, T connection, X509Certificate peer, Consumer<T> closer) {
+    revocations.trackConnection(type, connection, peer, closer);
   }
 
   /** Secures a socket that is connected to the node at {@code host}. */
   public Socket wrapClientSocket(Socket socket, String host) throws IOException {
     SSLSocket secured =
         (SSLSocket)
-            material
-                .context()
-                .getSocketFactory()
-                .createSocket(socket, host, socket.getPort(), true);
+            getContext().getSocketFactory().createSocket(socket, host, socket.getPort(), true);
     secured.setTcpNoDelay(true);
     secured.setSSLParameters(addHostVerification(secured.getSSLParameters()));
     return secured;
@@ -109,7 +151,7 @@ public final class NodeTls {
   /** Secures an accepted socket of a port that only nodes may use. */
   public Socket wrapServerSocket(Socket socket) throws IOException {
     SSLSocket secured =
-        (SSLSocket) material.context().getSocketFactory().createSocket(socket, null, true);
+        (SSLSocket) getContext().getSocketFactory().createSocket(socket, null, true);
     secured.setTcpNoDelay(true);
     secured.setNeedClientAuth(true);
     return secured;
@@ -118,6 +160,12 @@ public final class NodeTls {
   /** Returns true if the peer of {@code channel} has proved in its handshake that it is a node. */
   public static boolean isNode(Channel channel) {
     return isNode(channel, Instant.now());
+  }
+
+  /** Logs that the peer of {@code channel} has claimed to be a node, without a certificate. */
+  public void logMissingCertificate(Channel channel) {
+    Origin origin = Origin.of("native", channel.remoteAddress());
+    auditLog.addEvent(AuditEvent.forFailedAuthentication(null, origin, "no_certificate", null));
   }
 
   /** Returns the name in the peer's certificate, or null unless {@link #isNode} is true. */
@@ -150,8 +198,44 @@ public final class NodeTls {
     Credential credential = Pem.readCredential(credentialFile);
     List<X509Certificate> authorities = Pem.readCertificates(trustFile);
     if (!credential.equals(material.credential()) || !authorities.equals(material.authorities())) {
+      if (!credential.equals(material.credential())) {
+        checkNotRevoked(credential);
+      }
       material = createMaterial(credential, authorities);
-      LOG.info("certificate=[{}] trusted_ca_count={}", credential, authorities.size());
+      String summary = "certificate=[" + credential + "] trusted_ca_count=" + authorities.size();
+      LOG.info("{}", summary);
+      auditLog.addEvent(AuditEvent.forChange("load_certificates", summary));
+    }
+  }
+
+  /**
+   * Applies the revocation list, whatever the other files contain. This throws if the list is
+   * invalid, and then the previous one remains.
+   */
+  public void reloadRevocations() throws IOException {
+    try {
+      RevocationList list = RevocationList.read(revocationFile);
+      if (!list.equals(revocations.getList())) {
+        revocations.setList(list);
+        String summary = "min_not_before=" + new TreeMap<>(list.minStartTimes());
+        auditLog.addEvent(AuditEvent.forChange("load_revocations", summary));
+        if (list.isRevoked(material.credential().certificate())) {
+          LOG.error("This node's certificate is revoked; replace it with 'lineal certs renew'");
+        }
+        // A resumed session would skip the trust manager, and new contexts resume none.
+        material = createMaterial(material.credential(), material.authorities());
+        LOG.info("Loaded the revocations {}", summary);
+      }
+    } finally {
+      revocations.closeRevokedConnections();
+    }
+  }
+
+  private void checkNotRevoked(Credential credential) throws IOException {
+    if (revocations.getList().isRevoked(credential.certificate())) {
+      throw new IOException(
+          "%s (%s) is revoked by %s; replace it with 'lineal certs renew'"
+              .formatted(credentialFile, credential, revocationFile));
     }
   }
 
@@ -161,7 +245,7 @@ public final class NodeTls {
       if (host != null) {
         CertificateHosts.checkHost(credential.certificate(), host);
       }
-      return TlsMaterial.create(credential, authorities);
+      return TlsMaterial.create(credential, authorities, revocations);
     } catch (SSLPeerUnverifiedException e) {
       throw new IOException(
           "%s: %s; replace it with 'lineal certs renew'".formatted(credentialFile, e.getMessage()),

@@ -2,6 +2,7 @@ package io.lineal.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.ConsistencyRules;
@@ -20,10 +21,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a {@link SecurityDirectory}, which it locks until it is closed. Each change is appended
@@ -70,7 +74,10 @@ public final class SecurityAdmin implements Closeable {
       writeIdentities(List.of());
     }
     for (NodeConfig node : nodes) {
-      if (!Files.exists(directory.getNodeFile(node.name()))) {
+      X509Certificate current = findCertificate(node.name());
+      if (current == null
+          ? !Files.exists(directory.getNodeFile(node.name()))
+          : isRevoked(current)) {
         renewCertificate(node, validity);
       }
     }
@@ -78,11 +85,70 @@ public final class SecurityAdmin implements Closeable {
 
   /** Gives {@code node} a new key, and a certificate from the newest CA. */
   public void renewCertificate(NodeConfig node, Duration validity) throws IOException {
+    Instant startTime = computeNextStartTime(node.name(), readRevocations());
     Credential credential =
-        readAuthority().issueCredential(node.name(), node.host(), Instant.now().plus(validity));
+        readAuthority()
+            .issueCredential(node.name(), node.host(), startTime, Instant.now().plus(validity));
     SecurityDirectory.writeSecret(
         directory.getNodeFile(node.name()), Pem.formatCredential(credential));
     logAction("issued " + credential);
+  }
+
+  /**
+   * Revokes the certificates that have been issued to {@code nodeNames} so far, by any CA. The
+   * names may be of nodes that the configuration no longer lists.
+   *
+   * @param keepsCurrent true to keep the certificate that each node's file has
+   */
+  public void revokeCertificates(List<String> nodeNames, boolean keepsCurrent) throws IOException {
+    RevocationList list = readRevocations();
+    for (String givenName : nodeNames) {
+      Optional<String> configuredName =
+          nodes.stream().map(NodeConfig::name).filter(givenName::equalsIgnoreCase).findAny();
+      String name = configuredName.orElse(Checks.checkName(givenName));
+      X509Certificate current = findCertificate(name);
+      if (current == null && (keepsCurrent || configuredName.isEmpty())) {
+        throw new ConfigException(
+            "node '%s' has no certificate in %s".formatted(name, directory.getNodeFile(name)));
+      }
+      Instant minStartTime =
+          keepsCurrent && current != null
+              ? current.getNotBefore().toInstant()
+              : computeNextStartTime(name, list).plusSeconds(1);
+      list = list.withMinStartTime(name, minStartTime);
+    }
+    SecurityDirectory.writePublic(directory.getRevocationFile(), list.formatText());
+    logAction(
+        "revoked %s certificates of %s".formatted(keepsCurrent ? "the earlier" : "all", nodeNames));
+  }
+
+  public boolean isRevoked(X509Certificate certificate) throws IOException {
+    return readRevocations().isRevoked(certificate);
+  }
+
+  private RevocationList readRevocations() throws IOException {
+    return RevocationList.read(directory.getRevocationFile());
+  }
+
+  /** Each certificate of a node starts later than the last, even if the clock has gone back. */
+  private Instant computeNextStartTime(String nodeName, RevocationList revocations) {
+    List<Instant> times = new ArrayList<>();
+    times.add(CertificateAuthority.computeStartTime());
+    times.add(revocations.getMinStartTime(nodeName));
+    X509Certificate current = findCertificate(nodeName);
+    if (current != null) {
+      times.add(current.getNotBefore().toInstant().plusSeconds(1));
+    }
+    return Collections.max(times);
+  }
+
+  /** Returns null if the node's file is absent or invalid. A renewal replaces such a file. */
+  private @Nullable X509Certificate findCertificate(String nodeName) {
+    try {
+      return Pem.readCertificates(directory.getNodeFile(nodeName)).getFirst();
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   /** Creates the CA that issues certificates from now on. The previous ones remain trusted. */

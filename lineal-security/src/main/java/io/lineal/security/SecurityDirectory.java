@@ -26,6 +26,11 @@ public record SecurityDirectory(Path root) {
     return root.resolve("ca.pem");
   }
 
+  /** Returns the file that lists the revoked certificates. It is absent until there is one. */
+  public Path getRevocationFile() {
+    return root.resolve("revoked.toml");
+  }
+
   /** Returns the file with the key and the certificate of a node. */
   public Path getNodeFile(String nodeName) {
     return root.resolve("nodes").resolve(nodeName + ".pem");
@@ -61,6 +66,11 @@ public record SecurityDirectory(Path root) {
   /** Returns the file with the key and the certificate of the CA that issues new certificates. */
   Path getIssuerFile() {
     return root.resolve("private").resolve("issuer.pem");
+  }
+
+  /** Returns true on the administration host. */
+  public boolean hasIssuer() {
+    return Files.exists(getIssuerFile());
   }
 
   /** Replaces {@code file} atomically. A new one is readable only by its owner. */

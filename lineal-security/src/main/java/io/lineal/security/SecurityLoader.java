@@ -27,36 +27,44 @@ public final class SecurityLoader implements AutoCloseable {
           Thread.ofPlatform().name("security-reload").daemon().factory());
 
   private final FileAuditLog auditLog = new FileAuditLog();
+  private @Nullable NodeTls tls;
 
-  /** Returns null if the cluster has no security. */
+  /** Returns null if the cluster has no security, and else the same object at each call. */
   public @Nullable NodeTls loadTls(ClusterConfig config, NodeConfig node) throws IOException {
     Optional<SecurityDirectory> directory = SecurityDirectory.find(config);
     if (directory.isEmpty()) {
       return null;
     }
-    NodeTls tls = new NodeTls(directory.get(), node.name(), node.host());
+    if (tls != null) {
+      return tls;
+    }
+    tls = new NodeTls(directory.get(), node.name(), node.host(), auditLog);
     scheduleReload(tls::reloadFiles);
+    scheduleReload(tls::reloadRevocations);
     return tls;
   }
 
   /** Returns null if the cluster has no security. */
   public @Nullable NodeSecurity loadSecurity(ClusterConfig config, NodeConfig node)
       throws IOException {
-    NodeTls tls = loadTls(config, node);
-    if (tls == null) {
+    NodeTls nodeTls = loadTls(config, node);
+    if (nodeTls == null) {
       return null;
     }
     Authenticator authenticator =
         new Authenticator(SecurityDirectory.find(config).orElseThrow().getIdentityFile(), auditLog);
     scheduleReload(authenticator::reloadIdentities);
-    return new NodeSecurity(tls, authenticator, auditLog);
+    return new NodeSecurity(nodeTls, authenticator, auditLog);
   }
 
   /** Starts to write the audit log of a secured node, once it has locked its data directory. */
   public void startAuditLog(ClusterConfig config, NodeConfig node) {
     if (config.securityDirectory().isPresent()) {
       auditLog.startWriting(
-          node.dataDirectory().resolve(FileAuditLog.DIRECTORY_NAME), node.name(), 64 << 20, null);
+          node.dataDirectory().resolve(FileAuditLog.DIRECTORY_NAME),
+          node.name(),
+          config.settings().auditStreamBytes(),
+          null);
     }
   }
 

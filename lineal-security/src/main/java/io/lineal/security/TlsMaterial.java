@@ -12,6 +12,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
@@ -36,11 +37,13 @@ record TlsMaterial(
 
   private static final List<String> PROTOCOLS = List.of("TLSv1.3", "TLSv1.2");
 
-  /** Fails if the node's peers would refuse {@code credential}. */
-  static TlsMaterial create(Credential credential, List<X509Certificate> authorities)
+  /** Fails if {@code credential} has expired, or is from none of {@code authorities}. */
+  static TlsMaterial create(
+      Credential credential, List<X509Certificate> authorities, RevocationEnforcer revocations)
       throws GeneralSecurityException, IOException {
-    X509TrustManager trustManager = createTrustManager(authorities);
-    trustManager.checkClientTrusted(new X509Certificate[] {credential.certificate()}, "EC");
+    X509ExtendedTrustManager chainChecker = createTrustManager(authorities);
+    chainChecker.checkClientTrusted(new X509Certificate[] {credential.certificate()}, "EC");
+    X509TrustManager trustManager = new NodeTrustManager(chainChecker, revocations);
     X509KeyManager keyManager = credential.createKeyManager();
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
@@ -65,7 +68,7 @@ record TlsMaterial(
             .build());
   }
 
-  private static X509TrustManager createTrustManager(List<X509Certificate> authorities)
+  private static X509ExtendedTrustManager createTrustManager(List<X509Certificate> authorities)
       throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
@@ -74,6 +77,6 @@ record TlsMaterial(
     }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(store);
-    return (X509TrustManager) factory.getTrustManagers()[0];
+    return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
   }
 }

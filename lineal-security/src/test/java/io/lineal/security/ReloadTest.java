@@ -131,7 +131,7 @@ final class ReloadTest {
     Instant future = Instant.now().plusSeconds(3600);
     CertificateAuthority authority = createAuthority(future);
     SecurityDirectory directory = createNodeFiles(authority, future);
-    NodeTls tls = new NodeTls(directory, "a", "a.example");
+    NodeTls tls = new NodeTls(directory, "a", "a.example", AuditLog.DISCARDING);
     X509KeyManager previous = tls.getKeyManager();
 
     SecurityDirectory.writeSecret(
@@ -140,7 +140,7 @@ final class ReloadTest {
 
     assertThatThrownBy(tls::reloadFiles).hasMessageContaining("not valid for the host a.example");
     assertThat(tls.getKeyManager()).isSameAs(previous);
-    assertThatThrownBy(() -> new NodeTls(directory, "a", "a.example"))
+    assertThatThrownBy(() -> new NodeTls(directory, "a", "a.example", AuditLog.DISCARDING))
         .hasMessageContaining("a.pem");
   }
 

@@ -53,7 +53,6 @@ import io.lineal.status.NodeStatus;
 import io.lineal.status.ReplicaReport;
 import io.lineal.status.StatusJson;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -205,8 +204,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   @Override
   public boolean isReady() {
-    return monitor.getView().isReady(self.id())
-        && (tls == null || !Instant.now().isAfter(tls.getCertificateExpiry()));
+    return monitor.getView().isReady(self.id()) && (tls == null || tls.isCertificateValid());
   }
 
   @Override

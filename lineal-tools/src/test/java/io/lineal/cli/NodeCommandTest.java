@@ -45,6 +45,10 @@ final class NodeCommandTest {
       assertThat(report.get("queue_nodes").findValuesAsText("voter"))
           .containsExactly("true", "true", "true");
       assertThat(secured.getSite().storageNodes().getFirst().dataDirectory()).doesNotExist();
+      assertThat(secured.getSecurityDirectory().getRevocationFile())
+          .content()
+          .contains("us-west-storage-1", "us-west-queue-1")
+          .doesNotContain("us-west-storage-2");
       // The client's only seed was the removed node.
       assertThat(client.write(KEY, Write.update(Map.of("city", "Turin"))).version()).isEqualTo(2);
       assertThat(client.getAdmin().getFromNodeAsync(2, KEY).join().getString("name"))

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
@@ -56,9 +57,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +70,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -213,18 +218,156 @@ final class SecuredPortsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 97: a node certificate cannot be revoked",
-      withExceptions = AssertionError.class)
   void refusesANodeCertificateThatWasReplaced() throws IOException {
     StorageNodeConfig node = secured.getNode();
     SSLContext replaced = new NodeTls(secured.getSecurityDirectory(), node.name()).getContext();
     long reloadCount = countReloads(node);
     secured.runCommand("certs", "renew", node.name()).assertSuccess();
     await().atMost(SecuredCluster.TIMEOUT).until(() -> countReloads(node) > reloadCount);
+    runRevocation("--keep-current", node.name());
 
     assertThatThrownBy(() -> sendHello(replaced, new HelloFrame(0, 1, getClusterIdentity())))
         .isInstanceOf(IOException.class);
+    secured.getCluster().waitUntilReady(SecuredCluster.TIMEOUT);
+    try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
+      writeRecords(client);
+    }
+  }
+
+  @Test
+  void everyPortRefusesARevokedCertificate() throws IOException {
+    Credential revoked = issueNodeCredential("revoked");
+    runRevocation("revoked");
+
+    for (Port port : Port.values()) {
+      assertThat(isServed(port, revoked)).as("revoked at %s", port).isFalse();
+    }
+    secured.waitForAuditLine("'address':'127.0.0.1'", "'revoked_certificate'", "CN=revoked,");
+  }
+
+  /**
+   * An older connection with a valid certificate shows that no timeout has closed the revoked one.
+   * If one has closed both, the attempt is repeated. The quorum and election ports have shorter
+   * timeouts than a reload, and are in the next test.
+   */
+  @Test
+  void revocationClosesOpenConnections() throws IOException {
+    StorageNodeConfig node = secured.getNode();
+    Set<Integer> remainingPorts =
+        new HashSet<>(
+            List.of(
+                node.nativePort(),
+                node.httpPort(),
+                node.respPort(),
+                queueNode.bookiePort(),
+                queueNode.zookeeperPort(),
+                queueNode.repairPort()));
+    SSLContext valid = secured.createContext(issueCredential(secured.readAuthority(), 3600));
+    for (int attempt = 0; attempt < 5 && !remainingPorts.isEmpty(); attempt++) {
+      String name = "leaked-" + attempt;
+      SSLContext leaked = secured.createContext(issueNodeCredential(name));
+      try (Closer sockets = Closer.create()) {
+        Map<Integer, List<SSLSocket>> pairs = new HashMap<>();
+        for (int port : remainingPorts) {
+          List<SSLSocket> pair = new ArrayList<>();
+          for (SSLContext context : List.of(valid, leaked)) {
+            pair.add(sockets.register(startTls(context, connectPlain(port))));
+            pair.getLast().startHandshake();
+            // A health request and a hello each raise a short initial timeout.
+            if (port == queueNode.repairPort()) {
+              pair.getLast().getOutputStream().write(new byte[] {2, 1});
+            } else if (port == node.nativePort()) {
+              sendFrame(pair.getLast(), HelloFrame.forClient(0));
+            }
+          }
+          pairs.put(port, pair);
+        }
+        runRevocation(name);
+        remainingPorts.removeIf(
+            port ->
+                isClosed(requireNonNull(pairs.get(port)).getLast(), /* timeoutMillis= */ 5000)
+                    && !isClosed(requireNonNull(pairs.get(port)).getFirst(), 50));
+      }
+    }
+
+    assertThat(remainingPorts).as("ports of %s and %s", node, queueNode).isEmpty();
+  }
+
+  /** A node does not close its own connections, so only its peers can have ended its terms. */
+  @Test
+  void siteReplacesRevokedLeadersUntilTheyAreRenewed() throws IOException {
+    QueueNodeConfig leader = waitForZooKeeperLeader();
+    StorageNodeConfig storageNode = secured.getSite().storageNodes().getLast();
+    try {
+      runRevocation(leader.name(), storageNode.name());
+
+      assertThat(waitForZooKeeperLeader()).isNotEqualTo(leader);
+      assertThat(secured.runCommand("certs", "list").output())
+          .containsPattern(leader.name() + " +revoked");
+      await()
+          .atMost(SecuredCluster.TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                try (LinealClient client =
+                    secured.createBuilder(secured.readAdminToken()).connect()) {
+                  writeRecords(client);
+                  assertThat(
+                          NodeStatus.parseJson(
+                                  client.getAdmin().getNodeStatusAsync(storageNode.id()).join())
+                              .ready())
+                      .isFalse();
+                }
+              });
+    } finally {
+      secured.runCommand("certs", "create").assertSuccess();
+      secured.getCluster().waitUntilReady(SecuredCluster.TIMEOUT);
+    }
+  }
+
+  private QueueNodeConfig waitForZooKeeperLeader() {
+    String name =
+        await()
+            .atMost(SecuredCluster.TIMEOUT)
+            .until(() -> secured.getCluster().findZooKeeperLeader(0), Optional::isPresent)
+            .orElseThrow();
+    return (QueueNodeConfig) secured.getCluster().getConfig().getNode(name);
+  }
+
+  private static boolean isClosed(Socket socket, int timeoutMillis) {
+    try {
+      socket.setSoTimeout(timeoutMillis);
+      socket.getInputStream().readAllBytes();
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
+    }
+  }
+
+  /** Also creates a file for {@code name}, without which {@code certs revoke} refuses the name. */
+  private Credential issueNodeCredential(String name) throws IOException {
+    Credential credential =
+        secured.readAuthority().issueCredential(name, "127.0.0.1", Instant.now().plusSeconds(3600));
+    Files.copy(
+        secured.getSecurityDirectory().getNodeFile(secured.getSite().queueNodes().getLast().name()),
+        secured.getSecurityDirectory().getNodeFile(name));
+    return credential;
+  }
+
+  /** Runs {@code certs revoke}, and waits until every node has loaded the list. */
+  private void runRevocation(String... arguments) throws IOException {
+    Map<NodeConfig, Long> previousCounts = new HashMap<>();
+    for (NodeConfig node : secured.getCluster().getConfig().getNodes()) {
+      previousCounts.put(node, countLogLines(node, "Loaded the revocations"));
+    }
+    secured
+        .runCommand(Stream.concat(Stream.of("certs", "revoke"), Stream.of(arguments)).toArray())
+        .assertSuccess();
+    previousCounts.forEach(
+        (node, count) ->
+            await()
+                .atMost(SecuredCluster.TIMEOUT)
+                .until(() -> countLogLines(node, "Loaded the revocations") > count));
   }
 
   /**
@@ -425,7 +568,11 @@ final class SecuredPortsTest {
   }
 
   private long countReloads(NodeConfig node) throws IOException {
-    return secured.readLog(node).lines().filter(line -> line.contains("trusted_ca_count")).count();
+    return countLogLines(node, "trusted_ca_count");
+  }
+
+  private long countLogLines(NodeConfig node, String text) throws IOException {
+    return secured.readLog(node).lines().filter(line -> line.contains(text)).count();
   }
 
   private void restartNode(NodeConfig node) throws IOException {

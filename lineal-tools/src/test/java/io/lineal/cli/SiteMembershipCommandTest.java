@@ -84,6 +84,10 @@ class SiteMembershipCommandTest {
     writeRecords(client.createSession(), /* masterSite= */ 2);
     assertThat(runSiteCommand("add", "sa-east")).contains("SERVING");
     assertThat(runSiteCommand("remove", "us-west")).contains("us-west (id = 0): REMOVED");
+    assertThat(secured.getSecurityDirectory().getRevocationFile())
+        .content()
+        .contains("us-west-storage-1", "us-west-storage-2", "us-west-queue-1")
+        .doesNotContain("us-east");
     assertThat(runSiteCommand("add", "us-west")).contains("us-west (id = 3): SERVING");
     checkIdentityThatNeedsAllSitesPreventsRemoval();
     assertThat(runSiteCommand("remove", "sa-east")).contains("REMOVED");

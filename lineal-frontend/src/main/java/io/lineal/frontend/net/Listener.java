@@ -127,7 +127,7 @@ public final class Listener implements AutoCloseable {
       channel.pipeline().addLast(new CutDetector(socket));
     }
     if (tls != null) {
-      channel.pipeline().addLast(tls.createServerHandler());
+      channel.pipeline().addLast(tls.createServerHandler(channel));
     }
     BufferUsage.Client client = usage.addConnection(getClientAddress(channel));
     channel.closeFuture().addListener(_ -> client.removeConnection());

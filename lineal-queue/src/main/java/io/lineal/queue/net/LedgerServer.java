@@ -121,7 +121,7 @@ public final class LedgerServer implements Closeable {
     Channels.configureChannel(channel, MAX_READ_BYTES, tls != null);
     channel.config().setWriteBufferWaterMark(READ_PAUSE_BYTES);
     if (tls != null) {
-      SslHandler handler = tls.createServerHandler();
+      SslHandler handler = tls.createServerHandler(channel);
       handler.engine().setNeedClientAuth(true);
       channel.pipeline().addLast(handler);
       unauthenticated.add(channel);

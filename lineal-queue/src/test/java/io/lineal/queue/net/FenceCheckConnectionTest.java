@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lineal.net.HostResolver;
+import io.lineal.queue.TestCertificates;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.queue.ledger.FenceCheck;
@@ -13,10 +15,7 @@ import io.lineal.queue.ledger.FenceChecker;
 import io.lineal.queue.ledger.LedgerClient;
 import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.ledger.QuorumWriter;
-import io.lineal.security.CertificateAuthority;
-import io.lineal.security.Credential;
 import io.lineal.security.NodeTls;
-import io.lineal.security.SecurityDirectory;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,15 +25,12 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,7 +54,10 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
   private final CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
   private volatile String replyThreadStatus = "";
   private volatile boolean recordsThreadStatus;
+  private volatile @Nullable Thread checkThread;
+  private TestCertificates certificates;
   private @Nullable NodeTls tls;
+  private @Nullable NodeTls serverTls;
   private Path directory;
   private int port;
   private LedgerStore store;
@@ -73,7 +72,9 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
   @BeforeEach
   void startNodeAndClient(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    tls = usesTls ? createTls() : null;
+    certificates = new TestCertificates(directory.resolve("security"));
+    tls = usesTls ? certificates.createTls("client") : null;
+    serverTls = usesTls ? certificates.createTls("server") : null;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
       port = socket.getLocalPort();
     }
@@ -110,12 +111,16 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
             store,
             () -> createHello(HOST + ":" + port),
             this::getDiskIds,
-            tls);
+            serverTls);
   }
 
   /** The node calls this before each reply. */
   private Map<String, Long> getDiskIds() {
-    if (recordsThreadStatus && Thread.currentThread().getName().equals("ledger-check")) {
+    boolean isCheckThread = Thread.currentThread().getName().equals("ledger-check");
+    if (isCheckThread) {
+      checkThread = Thread.currentThread();
+    }
+    if (recordsThreadStatus && isCheckThread) {
       try {
         replyThreadStatus = Files.readString(Path.of("/proc/thread-self/status"));
       } catch (IOException e) {
@@ -136,27 +141,6 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
     stallEnd.complete(true);
     Channels.stopLoop(loop);
     stopNode();
-  }
-
-  private NodeTls createTls() throws Exception {
-    Instant expiry = Instant.now().plusSeconds(3600);
-    CertificateAuthority authority = CertificateAuthority.create(new X500Principal("CN=a"), expiry);
-    Credential credential = authority.issueCredential("a", HOST, expiry);
-    SecurityDirectory security = new SecurityDirectory(directory.resolve("security"));
-    Files.createDirectories(security.getNodeFile("a").getParent());
-    Files.writeString(
-        security.getTrustFile(),
-        formatPem("CERTIFICATE", authority.credential().certificate().getEncoded()));
-    Files.writeString(
-        security.getNodeFile("a"),
-        formatPem("PRIVATE KEY", credential.key().getEncoded())
-            + formatPem("CERTIFICATE", credential.certificate().getEncoded()));
-    return new NodeTls(security, "a");
-  }
-
-  private static String formatPem(String type, byte[] bytes) {
-    String text = Base64.getMimeEncoder().encodeToString(bytes);
-    return "-----BEGIN " + type + "-----\n" + text + "\n-----END " + type + "-----\n";
   }
 
   private SocketNetwork createNetwork() {
@@ -242,6 +226,27 @@ final class FenceCheckConnectionTest implements QuorumWriter.Listener {
 
       assertThat(replyThreadStatus).contains("Cpus_allowed_list:\t" + cpu + "\n");
     }
+  }
+
+  /** The checks go on, so the connection is not closed as a silent one. */
+  @Test
+  void revocationEndsTheThreadOfAConnection() throws Exception {
+    assumeTrue(usesTls);
+    while (checkThread == null) {
+      awaitCheck();
+    }
+    Thread thread = checkThread;
+
+    certificates.revokeNode("client");
+    Objects.requireNonNull(serverTls).reloadRevocations();
+
+    await()
+        .atMost(60, SECONDS)
+        .until(
+            () -> {
+              loop.execute(() -> check.addWaiter(() -> {}));
+              return !thread.isAlive();
+            });
   }
 
   @Test

@@ -93,7 +93,7 @@ public final class NativeListener implements AutoCloseable {
       unauthenticated.add(channel);
       Sockets.configureChannel(channel, tls != null);
       if (tls != null) {
-        channel.pipeline().addLast(tls.createServerHandler());
+        channel.pipeline().addLast(tls.createServerHandler(channel));
       }
       channel.pipeline().addLast(new Handshake(shard, this::admitConnection));
     }

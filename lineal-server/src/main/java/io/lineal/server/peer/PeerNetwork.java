@@ -110,6 +110,7 @@ public final class PeerNetwork {
    */
   public void validateHello(HelloFrame hello, Channel channel) {
     if (tls != null && !NodeTls.isNode(channel)) {
+      tls.logMissingCertificate(channel);
       throw new MalformedFrameException("a peer must present a node certificate");
     }
     if (!hello.clusterIdentity().equals(identity.cluster())) {
