@@ -115,8 +115,28 @@ final class NativeClient implements LinealClient, Admin {
     }
     write.checkNotReserved(key);
     long timeoutNanos = getTimeoutNanos(write.getTimeout());
-    return transport.dispatcher.submit(
-        new WriteCall(getPartition(key), timeoutNanos, key, write, session));
+    IdempotencyKey idempotencyKey = write.getIdempotencyKey();
+    Write linked =
+        idempotencyKey == null
+            ? write
+            : write.withLink(idempotencyKey.createLink(write.toRequest(0, key, 0, 0)));
+    CompletableFuture<WriteResult> result =
+        transport.dispatcher.submit(
+            new WriteCall(getPartition(key), timeoutNanos, key, linked, session));
+    return idempotencyKey == null ? result : reportRefusalAsUnknown(result);
+  }
+
+  /** A dependent stage would wrap the failure, unlike the futures of other writes. */
+  private static CompletableFuture<WriteResult> reportRefusalAsUnknown(
+      CompletableFuture<WriteResult> attempts) {
+    CompletableFuture<WriteResult> result = new GuardedFuture<>();
+    CompletableFuture<?> unused =
+        attempts.handle(
+            (written, failure) ->
+                failure == null
+                    ? result.complete(written)
+                    : result.completeExceptionally(UnknownOutcomeException.forKeyedWrite(failure)));
+    return result;
   }
 
   @Override

@@ -89,6 +89,14 @@ public sealed class RefusedException extends LinealException permits AliasTakenE
     return overloadCause;
   }
 
+  /** Returns true if another attempt of the same write can have another result. */
+  boolean concernsOnlyAttempt() {
+    return isTransientStatus(status)
+        || status == Status.KEY_EXPIRED
+        || status == Status.KEY_IN_FUTURE
+        || status == Status.NOT_FINALIZED;
+  }
+
   private static boolean isTransientStatus(Status status) {
     return switch (status) {
       case NOT_LEADER,

@@ -33,6 +33,7 @@ public final class Write {
   private final @Nullable Duration timeout;
   private final @Nullable Long deadlineNanos;
   private final @Nullable WriteLink link;
+  private final @Nullable IdempotencyKey idempotencyKey;
 
   private Write(
       Operation operation,
@@ -43,7 +44,8 @@ public final class Write {
       ExpiryChange expiry,
       @Nullable Duration timeout,
       @Nullable Long deadlineNanos,
-      @Nullable WriteLink link) {
+      @Nullable WriteLink link,
+      @Nullable IdempotencyKey idempotencyKey) {
     this.operation = operation;
     this.fields = fields;
     this.condition = condition;
@@ -53,6 +55,7 @@ public final class Write {
     this.timeout = timeout;
     this.deadlineNanos = deadlineNanos;
     this.link = link;
+    this.idempotencyKey = idempotencyKey;
   }
 
   private Write(Operation operation, byte[] fields) {
@@ -63,6 +66,7 @@ public final class Write {
         WriteRequest.DEFAULT_SITE_COUNT,
         WriteRequest.AUTOMATIC_MASTER,
         ExpiryChange.DEFAULT,
+        null,
         null,
         null,
         null);
@@ -158,7 +162,8 @@ public final class Write {
         request.expiry(),
         /* timeout= */ null,
         request.deadlineNanos(),
-        new WriteLink(request.writeId(), request.predecessorId(), request.stamp()));
+        new WriteLink(request.writeId(), request.predecessorId(), request.stamp()),
+        /* idempotencyKey= */ null);
   }
 
   /**
@@ -197,7 +202,8 @@ public final class Write {
         expiry,
         timeout,
         deadlineNanos,
-        link);
+        link,
+        idempotencyKey);
   }
 
   /** Only a restore copies the stored form of aliases. */
@@ -256,14 +262,32 @@ public final class Write {
   public Write withSiteCount(int count) {
     Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
     return new Write(
-        operation, fields, condition, count, masterSite, expiry, timeout, deadlineNanos, link);
+        operation,
+        fields,
+        condition,
+        count,
+        masterSite,
+        expiry,
+        timeout,
+        deadlineNanos,
+        link,
+        idempotencyKey);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
     Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
     return new Write(
-        operation, fields, condition, siteCount, site, expiry, timeout, deadlineNanos, link);
+        operation,
+        fields,
+        condition,
+        siteCount,
+        site,
+        expiry,
+        timeout,
+        deadlineNanos,
+        link,
+        idempotencyKey);
   }
 
   /**
@@ -273,7 +297,16 @@ public final class Write {
   public Write withExpiry(ExpiryChange change) {
     change.checkOperation(operation);
     return new Write(
-        operation, fields, condition, siteCount, masterSite, change, timeout, deadlineNanos, link);
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        change,
+        timeout,
+        deadlineNanos,
+        link,
+        idempotencyKey);
   }
 
   /**
@@ -294,7 +327,31 @@ public final class Write {
         expiry,
         Arguments.checkTimeout(newTimeout),
         deadlineNanos,
-        link);
+        link,
+        idempotencyKey);
+  }
+
+  /**
+   * Makes the write safe to repeat with the same {@code key}, also from another client or site.
+   * Each repeat gets the first result or failed condition. A failure that does not rule out another
+   * call's attempt is an {@link UnknownOutcomeException}.
+   */
+  public Write withIdempotencyKey(IdempotencyKey key) {
+    return new Write(
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        timeout,
+        deadlineNanos,
+        link,
+        key);
+  }
+
+  @Nullable IdempotencyKey getIdempotencyKey() {
+    return idempotencyKey;
   }
 
   /**
@@ -303,7 +360,16 @@ public final class Write {
    */
   public Write withDeadline(long nanos) {
     return new Write(
-        operation, fields, condition, siteCount, masterSite, expiry, timeout, nanos, link);
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        timeout,
+        nanos,
+        link,
+        idempotencyKey);
   }
 
   /** For a front end: gives the write its ID, and the write that it must follow (T6). */
@@ -317,7 +383,8 @@ public final class Write {
         expiry,
         timeout,
         deadlineNanos,
-        newLink);
+        newLink,
+        idempotencyKey);
   }
 
   public @Nullable WriteLink getLink() {
@@ -379,7 +446,8 @@ public final class Write {
         expiry,
         timeout,
         deadlineNanos,
-        link);
+        link,
+        idempotencyKey);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {

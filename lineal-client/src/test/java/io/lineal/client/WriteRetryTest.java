@@ -49,6 +49,28 @@ final class WriteRetryTest extends ScriptedSite {
     assertRefused(write, status);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"UNREACHABLE", "OVERLOADED", "KEY_EXPIRED", "KEY_IN_FUTURE", "KEY_LIMIT"})
+  void refusalOfAKeyedWriteIsAnUnknownOutcome(Status status) throws Exception {
+    CompletableFuture<WriteResult> write =
+        client.writeAsync(KEY, UPDATE.withIdempotencyKey(IdempotencyKey.generate()));
+    leader.takeAttempt().reply(status);
+
+    assertThat(awaitFailure(write, UnknownOutcomeException.class).getRefusal())
+        .extracting(RefusedException::getStatus)
+        .isEqualTo(status);
+  }
+
+  @Test
+  void recordedRejectionOfAKeyedWriteIsDefiniteAfterAnUnknownAttempt() throws Exception {
+    CompletableFuture<WriteResult> write =
+        client.writeAsync(KEY, UPDATE.ifAbsent().withIdempotencyKey(IdempotencyKey.generate()));
+    leader.takeAttempt().reply(Status.UNKNOWN);
+    leader.takeAttempt().reply(Status.CONDITION_FAILED, 3);
+
+    assertThat(awaitFailure(write, ConditionFailedException.class).getVersion()).isEqualTo(3);
+  }
+
   @Test
   void failureAfterNotLeaderIsDefinite() throws Exception {
     CompletableFuture<WriteResult> write = client.writeAsync(KEY, UPDATE.ifAbsent());

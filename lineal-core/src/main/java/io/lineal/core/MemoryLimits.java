@@ -40,6 +40,11 @@ public record MemoryLimits(long totalBytes, long shardBytes) {
     return Math.min(totalBytes / 4, 32 << 20);
   }
 
+  /** T7: returns the limit on the results of idempotency keys, which is beside the share. */
+  public long getKeyedResultBytes() {
+    return totalBytes * 3 / 4;
+  }
+
   /** Returns the limit on one stream's mutations that its subscriber has not appended. */
   public long getStreamBytes(int siteCount) {
     return Math.min(totalBytes / 4 / Math.max(siteCount - 1, 1), MAX_STREAM_BYTES);

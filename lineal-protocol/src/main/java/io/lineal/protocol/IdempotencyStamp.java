@@ -31,7 +31,7 @@ public record IdempotencyStamp(long createdMillis, long fingerprint, int tag) {
   public static final int OPERATION_FLAG = 32;
 
   public IdempotencyStamp {
-    Limits.checkRange("the time of the idempotency key", createdMillis, 1, MAX_CREATED_MILLIS);
+    Limits.checkRange("the time of the idempotency key", createdMillis, 0, MAX_CREATED_MILLIS);
     Limits.checkRange("tag", tag, 0, PROVISIONAL_TAG);
   }
 

@@ -191,20 +191,28 @@ public record WriteRequest(
   }
 
   public WriteRequest withSiteCount(int newSiteCount) {
-    return copyWith(requestId, deadlineNanos, writeId, newSiteCount);
+    return copyWith(requestId, deadlineNanos, writeId, newSiteCount, stamp);
   }
 
   /** Returns the same write as another attempt. */
   public WriteRequest withAttempt(long newRequestId, long newDeadlineNanos) {
-    return copyWith(newRequestId, newDeadlineNanos, writeId, siteCount);
+    return copyWith(newRequestId, newDeadlineNanos, writeId, siteCount, stamp);
   }
 
   public WriteRequest withWriteId(long newWriteId) {
-    return copyWith(requestId, deadlineNanos, newWriteId, siteCount);
+    return copyWith(requestId, deadlineNanos, newWriteId, siteCount, stamp);
+  }
+
+  public WriteRequest withStamp(IdempotencyStamp newStamp) {
+    return copyWith(requestId, deadlineNanos, writeId, siteCount, newStamp);
   }
 
   private WriteRequest copyWith(
-      long newRequestId, long newDeadlineNanos, long newWriteId, int newSiteCount) {
+      long newRequestId,
+      long newDeadlineNanos,
+      long newWriteId,
+      int newSiteCount,
+      @Nullable IdempotencyStamp newStamp) {
     return new WriteRequest(
         newRequestId,
         key,
@@ -217,7 +225,7 @@ public record WriteRequest(
         masterSite,
         expiry,
         predecessorId,
-        stamp);
+        newStamp);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.lineal.core.feed.FeedCursor;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -86,6 +87,11 @@ public final class AccessPolicy {
   /** Returns false for a node, and for any client of a cluster without security. */
   public boolean isServiceIdentity() {
     return grant.isService;
+  }
+
+  /** T7: keeps the idempotency keys of service identities apart. */
+  public long scopeWriteId(long writeId) {
+    return isServiceIdentity() ? IdempotencyStamp.deriveWriteId(writeId, getName()) : writeId;
   }
 
   public RateMeter getReadMeter() {

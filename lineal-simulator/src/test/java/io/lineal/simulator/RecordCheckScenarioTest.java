@@ -77,7 +77,7 @@ class RecordCheckScenarioTest extends ScriptedScenario {
     cluster.replyChecker.submitWrite(
         leader, createWrite(KEY, operation, field, WriteRequest.AUTOMATIC_MASTER), replies::add);
     waitUntil(() -> !replies.isEmpty());
-    return Stream.generate(() -> limiter.tryAdmitWrite(KEY))
+    return Stream.generate(() -> limiter.tryAdmitWrite(KEY, /* isKeyed= */ false))
         .takeWhile(admitted -> admitted)
         .count();
   }

@@ -5,6 +5,7 @@ import static io.lineal.simulator.Violation.require;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -36,6 +37,7 @@ final class ReplyChecker {
   private final Map<Scope, Long> nodeFloors = new HashMap<>();
   private final Map<Scope, Long> siteFloors = new HashMap<>();
   private final Set<Attempt> unanswered = new LinkedHashSet<>();
+  private final Map<Write, Attempt> firstKeyedAttempts = new HashMap<>();
   private long attemptCount;
 
   /** A key at one node or at one site. */
@@ -47,11 +49,27 @@ final class ReplyChecker {
       Node node,
       SimulatedProcess process,
       Key key,
+      boolean isKeyed,
       long startMillis,
       long replyDueNanos,
       long nodeFloor,
       long siteFloor,
-      long latestFloor) {}
+      long latestFloor) {
+    /** T7: a repeat may report what the master found at any time since {@code first} started. */
+    Attempt extendBackTo(Attempt first) {
+      return new Attempt(
+          id,
+          node,
+          process,
+          key,
+          isKeyed,
+          first.startMillis,
+          replyDueNanos,
+          nodeFloor,
+          siteFloor,
+          first.latestFloor);
+    }
+  }
 
   ReplyChecker(Environment environment, Timelines timelines, boolean importsByValue) {
     this.importsByValue = importsByValue;
@@ -81,8 +99,20 @@ final class ReplyChecker {
           long deadline = attempt.process.toLocalNanos(write.request.deadlineNanos());
           replica.handleRequest(
               write.request.withAttempt(attempt.id, deadline),
-              createResponder(attempt, reply -> checkWrite(attempt, write, reply), onReply));
+              createResponder(attempt, createWriteCheck(attempt, write), onReply));
         });
+  }
+
+  private Consumer<Reply> createWriteCheck(Attempt attempt, Write write) {
+    IdempotencyStamp stamp = write.request.stamp();
+    if (stamp == null) {
+      return reply -> checkWrite(attempt, write, reply);
+    }
+    Attempt first = firstKeyedAttempts.computeIfAbsent(write, _ -> attempt);
+    return reply -> {
+      timelines.keyChecker.checkReply(write, stamp, reply);
+      checkWrite(attempt.extendBackTo(first), write, reply);
+    };
   }
 
   void submitScan(Node node, ScanPosition from) {
@@ -126,6 +156,7 @@ final class ReplyChecker {
             node,
             node.getProcess(),
             key,
+            request instanceof WriteRequest write && write.stamp() != null,
             environment.getTrueMillis(),
             Math.max(request.deadlineNanos(), environment.loop.getNanos()) + MAX_REPLY_DELAY,
             nodeFloors.getOrDefault(new Scope(node.id, key), 0L),
@@ -154,9 +185,23 @@ final class ReplyChecker {
           attempt.id,
           reply);
       check.accept(reply);
-      checkVersionIsLocal(attempt, reply);
+      if (!isRepeatOfPurgedVersion(attempt, reply)) {
+        checkVersionIsLocal(attempt, reply);
+      }
       onReply.accept(reply);
     };
+  }
+
+  /** T7, G7: a result can outlive the tombstone that covered its version at this replica. */
+  private boolean isRepeatOfPurgedVersion(Attempt attempt, Reply reply) {
+    return attempt.isKeyed
+        && reply.record().length > 0
+        && timelines.getTimeline(attempt.key).getCommits().stream()
+            .anyMatch(
+                commit ->
+                    commit.coveredByRelease
+                        && commit.version.number() >= reply.getVersion()
+                        && attempt.node.getCursor().covers(commit.origin, commit.sequence));
   }
 
   /** R6: the loss of another site must not take back a version that a client has seen here. */

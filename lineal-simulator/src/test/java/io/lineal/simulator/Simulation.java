@@ -41,7 +41,11 @@ final class Simulation {
   /** H6: two seeds in this many have steady replicas. It is coprime to the other periods. */
   private static final int STEADY_SEED_PERIOD = 7;
 
+  /** T7: three seeds in this many have idempotency keys. */
+  private static final int KEYED_SEED_PERIOD = Integer.getInteger("simulator.keyedSeedPeriod", 11);
+
   private final Environment environment;
+  private final boolean usesKeys;
   private final boolean purgesTombstones;
   private final boolean raisesFormatLevel;
   private final Cluster cluster;
@@ -75,6 +79,7 @@ final class Simulation {
     if (Math.floorMod(seed, REMOTE_READ_SEED_PERIOD) == 1 % REMOTE_READ_SEED_PERIOD) {
       client.enableProbesOfOtherSites();
     }
+    usesKeys = Math.floorMod(seed, KEYED_SEED_PERIOD) < 3;
     workload = new Workload(cluster, client);
     faults = new FaultInjector(cluster);
     takeovers = new TakeoverInjector(cluster, faults, workload);
@@ -120,6 +125,9 @@ final class Simulation {
     }
     if (raisesFormatLevel) {
       environment.loop.schedule(environment.random.nextLong(durationNanos), this::raiseFormatLevel);
+    }
+    if (usesKeys) {
+      workload.keyedWrites.enableKeys(durationNanos);
     }
     runFaultPhase(durationNanos);
     if (!losesSites

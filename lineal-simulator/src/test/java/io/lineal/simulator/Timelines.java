@@ -41,6 +41,7 @@ final class Timelines {
   final TakeoverChecker takeoverChecker;
   final ExpiryChecker expiryChecker;
   final PurgeChecker purgeChecker;
+  final KeyChecker keyChecker;
 
   private final Environment environment;
   private final InsertChecker insertChecker;
@@ -59,6 +60,7 @@ final class Timelines {
     this.takeoverChecker = new TakeoverChecker(environment, this);
     this.expiryChecker = new ExpiryChecker(environment);
     this.purgeChecker = new PurgeChecker(environment, this);
+    this.keyChecker = new KeyChecker(environment, this);
     this.siteCount = siteCount;
     this.memberships =
         new ArrayList<>(
@@ -146,6 +148,7 @@ final class Timelines {
   void replaceLog(int site) {
     memberships.set(site, Membership.createInitial(0, SiteSet.ofFirst(siteCount)));
     salvagedSites.remove(site);
+    keyChecker.recordLoss(site);
     membershipChecker.replaceLog(site);
   }
 
@@ -185,6 +188,7 @@ final class Timelines {
     Member previous = memberships.set(site, entry.membership()).getMember(site);
     if (member.incarnation() > previous.incarnation()) {
       timelines.values().forEach(timeline -> timeline.startRebuild(site));
+      keyChecker.recordLoss(site);
     }
     for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
       // An entry can have mutations that were ordered just before the site retired.
@@ -232,6 +236,7 @@ final class Timelines {
   }
 
   private void recordChange(int site, Member member, Change change) {
+    keyChecker.recordChange(site, change);
     if (change.raisesCursor()) {
       loadPending &= change.getKind() != Change.Kind.LOAD_END;
       environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());

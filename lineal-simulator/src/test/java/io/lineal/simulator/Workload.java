@@ -45,6 +45,7 @@ final class Workload {
           .toList();
 
   final ExpiryWorkload expiries;
+  final KeyedWorkload keyedWrites;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -61,6 +62,7 @@ final class Workload {
     this.environment = cluster.environment;
     this.client = client;
     this.expiries = new ExpiryWorkload(cluster);
+    this.keyedWrites = new KeyedWorkload(cluster, client);
     this.maxKeyCount = environment.drawElement(List.of(1, 2, 4, KEYS.size()));
     this.moveProbability = environment.drawElement(List.of(0.0, 0.1, 0.4));
     this.multiSiteProbability = environment.drawElement(List.of(0.0, 0.0, 0.2));
@@ -153,7 +155,7 @@ final class Workload {
             WriteRequest.UNCONDITIONAL,
             /* siteCount= */ 1,
             masterSite);
-    client.write(site, cluster.timelines.registerWrite(request));
+    keyedWrites.issueWrite(site, request);
   }
 
   /** K7: reads each key with the highest version that any session may have seen, lost or not. */
@@ -200,7 +202,7 @@ final class Workload {
           site,
           new ReadRequest(0, key, deadline, environment.drawElement(READ_LEVELS), minVersion));
     } else {
-      client.write(site, cluster.timelines.registerWrite(drawWrite(key, latest, deadline)));
+      keyedWrites.issueWrite(site, drawWrite(key, latest, deadline));
     }
   }
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client write, across all its attempts. Its deadline is in simulated time. */
 final class Write {
-  final WriteRequest request;
+  /** T7: a repeat of a keyed write replaces it by one with a later deadline. */
+  WriteRequest request;
 
   /** The attempts that a replica has received and has not refused. */
   int openAttemptCount;

@@ -18,6 +18,9 @@ import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
+import io.lineal.client.IdempotencyKey;
+import io.lineal.client.LinealClient;
+import io.lineal.client.Write;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Address;
@@ -26,7 +29,9 @@ import io.lineal.config.Placement;
 import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
+import io.lineal.tools.SiteClients;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -159,9 +164,9 @@ final class FrontendClusterTest {
 
   /** Each resend reaches another node, and the last one another site. */
   @Test
-  void resendWithAnIdGetsTheFirstResult() {
+  void resendWithAnIdempotencyKeyGetsTheFirstResult() {
     List<StorageNodeConfig> nodes = cluster.getConfig().getStorageNodes().subList(0, 3);
-    // A loaded machine can outlast a deadline, so the steps are repeated with a new key.
+    // A loaded machine can outlast a timeout, so the steps are repeated with a new key.
     List<Object> versions =
         await()
             .atMost(TIMEOUT)
@@ -172,9 +177,40 @@ final class FrontendClusterTest {
     assertThat(versions).hasSize(3).containsOnly(versions.getFirst());
   }
 
+  @Test
+  void javaWriteIsRepeatedOverHttpAtAnotherSiteAfterAFailover() throws Exception {
+    IdempotencyKey key = IdempotencyKey.generate();
+    try (LinealClient client = SiteClients.connectClient(cluster.getConfig().getSite(0))) {
+      Write write = Write.increment("n", 5).withTimeout(Limits.MAX_TIMEOUT);
+      assertThat(client.write("keyed", write.withMasterSite(0)).value()).isEqualTo(5);
+      assertThat(client.write("keyed", write.withIdempotencyKey(key)).value()).isEqualTo(10);
+      killLeader("keyed");
+      assertThat(client.write("keyed", write).value()).isEqualTo(15);
+    }
+
+    assertThat(postIncrement(key, "{\"n\": 5}").body()).contains("\"value\":10");
+    assertThat(postIncrement(key, "{\"n\": 6}").statusCode()).isEqualTo(422);
+    assertThat(postIncrement(IdempotencyKey.parse("1:old"), "{\"n\": 5}").body())
+        .contains("\"status\":504", "\"refusal\":\"idempotency_key_expired\"");
+  }
+
+  private HttpResponse<String> postIncrement(IdempotencyKey key, String body) throws Exception {
+    URI uri =
+        URI.create(
+            "http://"
+                + getNodes(1).getFirst().getHttpAddress()
+                + "/v1/increment/keyed?timeout_ms=10000");
+    return http.send(
+        HttpRequest.newBuilder(uri)
+            .header("Idempotency-Key", key.toString())
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
   private static List<Object> sendToEachNode(List<StorageNodeConfig> nodes) {
-    String deadline = Long.toString(System.currentTimeMillis() + 4000);
-    String key = "resent:" + deadline;
+    String idempotencyKey = IdempotencyKey.generate().toString();
+    String key = "resent:" + idempotencyKey;
     List<Object> versions = new ArrayList<>();
     for (StorageNodeConfig node : nodes) {
       Address address = node.findStandaloneRespAddress().orElseThrow();
@@ -185,10 +221,8 @@ final class FrontendClusterTest {
                 key,
                 "IFVERSION",
                 "0",
-                "DEADLINE",
-                deadline,
-                "ID",
-                "x",
+                "IDEMPOTENCYKEY",
+                idempotencyKey,
                 "FIELDS",
                 "a",
                 "1"));

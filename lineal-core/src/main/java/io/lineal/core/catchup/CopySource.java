@@ -1,9 +1,9 @@
 package io.lineal.core.catchup;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.CarriedWrites;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Progress;
-import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
@@ -78,7 +78,7 @@ public final class CopySource {
     if (!hasAllWriteIds()) {
       return null;
     }
-    List<RecentWrite> writes = replica.state().getRecentWrites().collect(key);
+    CarriedWrites writes = replica.state().collectWrites(key);
     if (writes == null) {
       replica.state().getHotKeyLimiter().limitKey(key);
       return null;
@@ -305,6 +305,10 @@ public final class CopySource {
     }
 
     private void sendPage(@Nullable ScanPosition next) {
+      long floorMillis = replica.state().getKeyedResults().getFloor().computeForLocalCopy();
+      if (next == null && isLocal() && floorMillis > 0) {
+        Change.createKeyFloor(floorMillis).write(copies);
+      }
       activePageCount--;
       onPageSent.accept(copies.size());
       runtime.send(

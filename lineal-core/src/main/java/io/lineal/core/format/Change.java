@@ -1,6 +1,7 @@
 package io.lineal.core.format;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.nio.ByteBuffer;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * offset  0  i32  length of the change
  *         4  u8   {@link Kind}
  *         5  u8   flags: 1 if every site must log it in full (T5); 2 if it has wide results;
- *                 4 if it has a {@link Derivation}
+ *                 4 if it has a {@link Derivation}; 8 if it has a stamp; 16 if it has
+ *                 {@link KeyedWrites}
  *         6  u16  key length
  *         8  i64  sequence of the record's previous mutation (X3)
  *        16  i64  write ID
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *        32  u16  origin of the record's previous mutation
  *        34  u16  {@linkplain RecentWrite#result result}
  *        36  i32  recent write count
- *        40  the key, the recent writes, any derivation after its i32 length, then a
- *            {@link RecordFormat} record
+ *        40  the key, the recent writes, any stamp (i64 creation time, i64 fingerprint), any
+ *            keyed writes, any derivation after its i32 length, then a {@link RecordFormat} record
  * </pre>
  *
  * <p>A recent write is its ID, its version and master, a u16 result and the u16 remaining
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * the key.
  *
  * <p>The record's header has the mutation's origin, sequence, version and next master. A {@link
- * Kind#COPY_END} has three {@link SequenceVector}s after its kind, and nothing else.
+ * Kind#COPY_END} has three {@link SequenceVector}s after its kind, and nothing else. An {@link
+ * Kind#OUTCOME} has {@link KeyedWrites} there, then the key.
  */
 public record Change(byte[] bytes, int offset) {
   /** Keeps a move or a copy of a very hot key within the size limit of a log entry. */
@@ -54,6 +57,11 @@ public record Change(byte[] bytes, int offset) {
   private static final int MULTI_SITE_FLAG = 1;
   private static final int WIDE_RESULTS_FLAG = 2;
   private static final int DERIVATION_FLAG = 4;
+  private static final int STAMP_FLAG = 8;
+  private static final int KEYED_WRITES_FLAG = 16;
+  private static final int EXTENSION_FLAGS =
+      WIDE_RESULTS_FLAG | DERIVATION_FLAG | STAMP_FLAG | KEYED_WRITES_FLAG;
+  private static final int STAMP_BYTES = 2 * Long.BYTES;
   private static final Kind[] KINDS = Kind.values();
 
   /** The ordinals are stored in logs: add new kinds at the end. */
@@ -69,7 +77,9 @@ public record Change(byte[] bytes, int offset) {
     /** G6: a {@link Sweep}. */
     SWEEP,
     /** L4: the end of a bulk load, with the body of a {@link #COPY_END}. */
-    LOAD_END
+    LOAD_END,
+    /** T7: the result of a keyed write that took no version; or, without a key, only a floor. */
+    OUTCOME
   }
 
   /** What a mutation has besides its key and its record. */
@@ -80,7 +90,8 @@ public record Change(byte[] bytes, int offset) {
       long result,
       long commitTimeMillis,
       boolean multiSite,
-      @Nullable Derivation derivation) {
+      @Nullable Derivation derivation,
+      @Nullable IdempotencyStamp stamp) {
     private static final Metadata NONE = new Metadata(0, 0, 0, 0, 0, false);
 
     /** For a mutation whose record every replica stores as it is. */
@@ -98,13 +109,19 @@ public record Change(byte[] bytes, int offset) {
           result,
           commitTimeMillis,
           multiSite,
-          /* derivation= */ null);
+          /* derivation= */ null,
+          /* stamp= */ null);
     }
   }
 
   public static Change createImage(
       Key key, byte[] record, Metadata metadata, List<RecentWrite> recentWrites) {
-    ByteSink output = startEncoding(Kind.IMAGE, key, metadata, recentWrites, record.length);
+    return createImage(key, record, metadata, new CarriedWrites(recentWrites, KeyedWrites.NONE));
+  }
+
+  public static Change createImage(
+      Key key, byte[] record, Metadata metadata, CarriedWrites carried) {
+    ByteSink output = startEncoding(Kind.IMAGE, key, metadata, carried, record.length);
     return new Change(output.put(record).finish(), 0);
   }
 
@@ -112,7 +129,7 @@ public record Change(byte[] bytes, int offset) {
   public static Change createDelta(Key key, byte[] record, byte[] fieldChanges, Metadata metadata) {
     int expiryBytes = RecordFormat.hasExpiry(record, 0) ? RecordFormat.EXPIRY_BYTES : 0;
     int recordLength = RecordFormat.HEADER_BYTES + fieldChanges.length + expiryBytes;
-    ByteSink output = startEncoding(Kind.DELTA, key, metadata, List.of(), recordLength);
+    ByteSink output = startEncoding(Kind.DELTA, key, metadata, CarriedWrites.NONE, recordLength);
     output.put(record, 0, RecordFormat.HEADER_BYTES).put(fieldChanges);
     if (expiryBytes > 0) {
       output.putLong(RecordFormat.getExpiryMillis(record, 0));
@@ -121,7 +138,11 @@ public record Change(byte[] bytes, int offset) {
   }
 
   public static Change createCopy(Key key, byte[] record, List<RecentWrite> recentWrites) {
-    ByteSink output = startEncoding(Kind.COPY, key, Metadata.NONE, recentWrites, record.length);
+    return createCopy(key, record, new CarriedWrites(recentWrites, KeyedWrites.NONE));
+  }
+
+  public static Change createCopy(Key key, byte[] record, CarriedWrites carried) {
+    ByteSink output = startEncoding(Kind.COPY, key, Metadata.NONE, carried, record.length);
     return new Change(output.put(record).finish(), 0);
   }
 
@@ -145,6 +166,19 @@ public record Change(byte[] bytes, int offset) {
     return createWithoutRecord(Kind.SWEEP, sweep::write);
   }
 
+  public static Change createOutcome(Key key, KeyedWrite write) {
+    return createWithoutRecord(
+        Kind.OUTCOME,
+        output -> {
+          new KeyedWrites(0, List.of(write)).write(output);
+          output.put(key.getBytes());
+        });
+  }
+
+  public static Change createKeyFloor(long floorMillis) {
+    return createWithoutRecord(Kind.OUTCOME, new KeyedWrites(floorMillis, List.of())::write);
+  }
+
   private static Change createWithoutRecord(Kind kind, Consumer<ByteSink> bodyWriter) {
     ByteSink output = new ByteSink(HEADER_BYTES).putInt(0).putByte(encodeKind(kind));
     bodyWriter.accept(output);
@@ -154,7 +188,10 @@ public record Change(byte[] bytes, int offset) {
   }
 
   private static ByteSink startEncoding(
-      Kind kind, Key key, Metadata metadata, List<RecentWrite> recentWrites, int recordLength) {
+      Kind kind, Key key, Metadata metadata, CarriedWrites carried, int recordLength) {
+    List<RecentWrite> recentWrites = carried.recent();
+    KeyedWrites keyed = carried.keyed();
+    IdempotencyStamp stamp = metadata.stamp();
     byte[] keyBytes = key.getBytes();
     boolean wide = isWide(metadata.result());
     for (RecentWrite write : recentWrites) {
@@ -163,6 +200,8 @@ public record Change(byte[] bytes, int offset) {
     Derivation derivation = metadata.derivation();
     int length =
         computeRecentWriteOffset(keyBytes.length, wide, recentWrites.size())
+            + (stamp == null ? 0 : STAMP_BYTES)
+            + (keyed.isEmpty() ? 0 : KeyedWrites.computeLength(keyed.writes().size()))
             + (derivation == null ? 0 : Integer.BYTES + derivation.getLength())
             + recordLength;
     ByteSink output = new ByteSink(length);
@@ -170,6 +209,8 @@ public record Change(byte[] bytes, int offset) {
     output.putByte(
         (metadata.multiSite() ? MULTI_SITE_FLAG : 0)
             | (wide ? WIDE_RESULTS_FLAG : 0)
+            | (stamp == null ? 0 : STAMP_FLAG)
+            | (keyed.isEmpty() ? 0 : KEYED_WRITES_FLAG)
             | (derivation == null ? 0 : DERIVATION_FLAG));
     output.putShort(keyBytes.length).putLong(metadata.afterSequence());
     output.putLong(metadata.writeId()).putLong(metadata.commitTimeMillis());
@@ -186,6 +227,12 @@ public record Change(byte[] bytes, int offset) {
         output.putShort((int) write.result());
       }
       output.putShort(write.remainingMillis());
+    }
+    if (stamp != null) {
+      output.putLong(stamp.createdMillis()).putLong(stamp.fingerprint());
+    }
+    if (!keyed.isEmpty()) {
+      keyed.write(output);
     }
     if (derivation != null) {
       derivation.write(output.putInt(derivation.getLength()));
@@ -261,6 +308,12 @@ public record Change(byte[] bytes, int offset) {
     return Key.copyOf(bytes, offset + HEADER_BYTES, getKeyLength());
   }
 
+  /** For an {@link Kind#OUTCOME} that has a write. */
+  public Key getOutcomeKey() {
+    int start = offset + KIND + 1 + KeyedWrites.computeLength(1);
+    return Key.copyOf(bytes, start, getEndOffset() - start);
+  }
+
   public int getAfterOrigin() {
     return Bytes.getUnsignedShort(bytes, offset + AFTER_ORIGIN);
   }
@@ -299,27 +352,59 @@ public record Change(byte[] bytes, int offset) {
         Bytes.getUnsignedShort(bytes, getRecentWriteOffset(index + 1) - Short.BYTES));
   }
 
+  /** Returns true for the mutation of a keyed write. */
+  public boolean hasStamp() {
+    return (bytes[offset + FLAGS] & STAMP_FLAG) != 0;
+  }
+
+  IdempotencyStamp getStamp() {
+    int start = getRecentWriteOffset(getRecentWriteCount());
+    return new IdempotencyStamp(
+        Bytes.getLong(bytes, start), Bytes.getLong(bytes, start + Long.BYTES), /* tag= */ 0);
+  }
+
+  /** For a change that has a record, or an {@link Kind#OUTCOME}. */
+  public KeyedWrites getKeyedWrites() {
+    if (getKind() == Kind.OUTCOME) {
+      return KeyedWrites.read(openBody());
+    }
+    return hasKeyedWrites() ? KeyedWrites.read(openAt(getKeyedWritesOffset())) : KeyedWrites.NONE;
+  }
+
+  private boolean hasKeyedWrites() {
+    return (bytes[offset + FLAGS] & KEYED_WRITES_FLAG) != 0;
+  }
+
+  private int getKeyedWritesOffset() {
+    return getRecentWriteOffset(getRecentWriteCount()) + (hasStamp() ? STAMP_BYTES : 0);
+  }
+
+  private int getDerivationOffset() {
+    int start = getKeyedWritesOffset();
+    return hasKeyedWrites()
+        ? start + KeyedWrites.computeLength(Bytes.getInt(bytes, start + KeyedWrites.COUNT_OFFSET))
+        : start;
+  }
+
   public boolean hasDerivation() {
     return (bytes[offset + FLAGS] & DERIVATION_FLAG) != 0;
   }
 
   /** The change must {@linkplain #hasDerivation have one}. */
   public Derivation getDerivation() {
-    return Derivation.read(
-        bytes, getRecentWriteOffset(getRecentWriteCount()) + Integer.BYTES, getRecordOffset());
+    return Derivation.read(bytes, getDerivationOffset() + Integer.BYTES, getRecordOffset());
   }
 
   /** Returns true if anything can lie between the key and the record. */
   boolean hasExtension() {
-    return (bytes[offset + FLAGS] & (WIDE_RESULTS_FLAG | DERIVATION_FLAG)) != 0
-        || getRecentWriteCount() != 0;
+    return (bytes[offset + FLAGS] & EXTENSION_FLAGS) != 0 || getRecentWriteCount() != 0;
   }
 
   public int getRecordOffset() {
     if (!hasExtension()) {
       return offset + HEADER_BYTES + getKeyLength();
     }
-    int start = getRecentWriteOffset(getRecentWriteCount());
+    int start = getDerivationOffset();
     return hasDerivation() ? start + Integer.BYTES + Bytes.getInt(bytes, start) : start;
   }
 
@@ -355,8 +440,11 @@ public record Change(byte[] bytes, int offset) {
   }
 
   private ByteBuffer openBody() {
-    return ByteBuffer.wrap(bytes, offset + KIND + 1, getLength() - KIND - 1)
-        .order(ByteOrder.LITTLE_ENDIAN);
+    return openAt(offset + KIND + 1);
+  }
+
+  private ByteBuffer openAt(int start) {
+    return ByteBuffer.wrap(bytes, start, getEndOffset() - start).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public int getKeyLength() {

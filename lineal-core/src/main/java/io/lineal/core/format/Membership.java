@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param members indexed by site ID. Sites beyond its end are unknown
  * @param leaseNanos how long a new leader of release 0.2.1 waits. This release only carries it
  * @param formatLevel U1: what the replicas may store and send
+ * @param keyFloorMillis T9: a key floor for every site, or 0
  */
 public record Membership(
     long clusterId,
@@ -27,7 +28,8 @@ public record Membership(
     List<LostRange> lostRanges,
     long leaseNanos,
     PurgeState purge,
-    FormatLevel formatLevel) {
+    FormatLevel formatLevel,
+    long keyFloorMillis) {
 
   /**
    * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
@@ -53,6 +55,9 @@ public record Membership(
   /** Is set in the member count at {@link FormatLevel#CURRENT}. */
   private static final int CURRENT_LEVEL_FLAG = 1 << 5;
 
+  /** Is set in the member count if the key floor follows everything else. */
+  private static final int KEY_FLOOR_FLAG = 1 << 7;
+
   public static Membership createInitial(int partition, SiteSet sites) {
     int siteCount = sites.toList().getLast() + 1;
     return new Membership(
@@ -62,13 +67,15 @@ public record Membership(
         List.of(),
         /* leaseNanos= */ 0,
         PurgeState.NONE,
-        FormatLevel.PREVIOUS);
+        FormatLevel.PREVIOUS,
+        /* keyFloorMillis= */ 0);
   }
 
   public static Membership read(ByteBuffer input) {
     long clusterId = input.getLong();
-    int countAndFlags = input.get();
-    Member[] members = new Member[countAndFlags & ~(PURGE_FLAG | CURRENT_LEVEL_FLAG)];
+    int countAndFlags = Byte.toUnsignedInt(input.get());
+    Member[] members =
+        new Member[countAndFlags & ~(PURGE_FLAG | CURRENT_LEVEL_FLAG | KEY_FLOOR_FLAG)];
     for (int site = 0; site < members.length; site++) {
       members[site] = Member.read(input);
     }
@@ -84,11 +91,15 @@ public record Membership(
         List.of(lostRanges),
         input.getLong(),
         (countAndFlags & PURGE_FLAG) == 0 ? PurgeState.NONE : PurgeState.read(input),
-        (countAndFlags & CURRENT_LEVEL_FLAG) == 0 ? FormatLevel.PREVIOUS : FormatLevel.CURRENT);
+        (countAndFlags & CURRENT_LEVEL_FLAG) == 0 ? FormatLevel.PREVIOUS : FormatLevel.CURRENT,
+        (countAndFlags & KEY_FLOOR_FLAG) == 0 ? 0 : input.getLong());
   }
 
   public void write(ByteSink output) {
-    int flags = (purge.hasStarted() ? PURGE_FLAG : 0) | formatLevel.select(0, CURRENT_LEVEL_FLAG);
+    int flags =
+        (purge.hasStarted() ? PURGE_FLAG : 0)
+            | formatLevel.select(0, CURRENT_LEVEL_FLAG)
+            | (keyFloorMillis == 0 ? 0 : KEY_FLOOR_FLAG);
     output.putLong(clusterId).putByte(members.size() | flags);
     for (Member member : members) {
       member.write(output);
@@ -101,6 +112,9 @@ public record Membership(
     output.putLong(leaseNanos);
     if (purge.hasStarted()) {
       purge.write(output);
+    }
+    if (keyFloorMillis != 0) {
+      output.putLong(keyFloorMillis);
     }
   }
 
@@ -253,6 +267,7 @@ public record Membership(
         || insertTable.isBehind(other.insertTable)
         || purge.isBehind(other.purge)
         || formatLevel.isBelow(other.formatLevel)
+        || keyFloorMillis < other.keyFloorMillis
         || !lostRanges.containsAll(other.lostRanges);
   }
 
@@ -275,7 +290,8 @@ public record Membership(
         Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
         leaseNanos,
         purge.merge(other.purge),
-        formatLevel.max(other.formatLevel));
+        formatLevel.max(other.formatLevel),
+        Math.max(keyFloorMillis, other.keyFloorMillis));
   }
 
   private boolean adoptsMember(Membership other, int site, int ownSite) {
@@ -290,7 +306,14 @@ public record Membership(
 
   public Membership withClusterId(long newClusterId) {
     return new Membership(
-        newClusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel);
+        newClusterId,
+        members,
+        insertTable,
+        lostRanges,
+        leaseNanos,
+        purge,
+        formatLevel,
+        keyFloorMillis);
   }
 
   public Membership withMember(int site, Member member) {
@@ -298,11 +321,19 @@ public record Membership(
     changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
     return new Membership(
-        clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos, purge, formatLevel);
+        clusterId,
+        List.copyOf(changed),
+        insertTable,
+        lostRanges,
+        leaseNanos,
+        purge,
+        formatLevel,
+        keyFloorMillis);
   }
 
   public Membership withInsertTable(InsertTable moved) {
-    return new Membership(clusterId, members, moved, lostRanges, leaseNanos, purge, formatLevel);
+    return new Membership(
+        clusterId, members, moved, lostRanges, leaseNanos, purge, formatLevel, keyFloorMillis);
   }
 
   /** Replaces the parts that belong to no single member. */
@@ -314,7 +345,8 @@ public record Membership(
         other.lostRanges,
         leaseNanos,
         other.purge,
-        formatLevel);
+        formatLevel,
+        Math.max(keyFloorMillis, other.keyFloorMillis));
   }
 
   public Membership withLostRange(LostRange range) {
@@ -325,23 +357,52 @@ public record Membership(
         Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
         leaseNanos,
         purge,
-        formatLevel);
+        formatLevel,
+        keyFloorMillis);
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
     return new Membership(
-        clusterId, members, insertTable, lostRanges, newLeaseNanos, purge, formatLevel);
+        clusterId,
+        members,
+        insertTable,
+        lostRanges,
+        newLeaseNanos,
+        purge,
+        formatLevel,
+        keyFloorMillis);
   }
 
   public Membership withPurge(PurgeState newPurge) {
     return new Membership(
-        clusterId, members, insertTable, lostRanges, leaseNanos, newPurge, formatLevel);
+        clusterId,
+        members,
+        insertTable,
+        lostRanges,
+        leaseNanos,
+        newPurge,
+        formatLevel,
+        keyFloorMillis);
+  }
+
+  public Membership raiseKeyFloor(long millis) {
+    return millis <= keyFloorMillis
+        ? this
+        : new Membership(
+            clusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel, millis);
   }
 
   /** Never lowers the level. */
   public Membership raiseFormatLevel(FormatLevel level) {
     return new Membership(
-        clusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel.max(level));
+        clusterId,
+        members,
+        insertTable,
+        lostRanges,
+        leaseNanos,
+        purge,
+        formatLevel.max(level),
+        keyFloorMillis);
   }
 
   /**

@@ -139,8 +139,19 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     prepareChange();
     changes.addOwnMutation(mutation);
     appended.set(mutation.getOrigin(), mutation.getSequence());
-    budget.addWriteBytes(mutation.getLength());
-    waiters.writeBytes += mutation.getLength();
+    countWrite(mutation, onApplied);
+  }
+
+  @Override
+  public void addOutcome(Change outcome, Runnable onApplied) {
+    prepareChange();
+    changes.addChange(outcome);
+    countWrite(outcome, onApplied);
+  }
+
+  private void countWrite(Change change, Runnable onApplied) {
+    budget.addWriteBytes(change.getLength());
+    waiters.writeBytes += change.getLength();
     waiters.applyCallbacks.add(onApplied);
     countRequest();
   }

@@ -29,6 +29,9 @@ public interface CommitLog {
   /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
   void addOwnMutation(Change mutation, Runnable onApplied);
 
+  /** T7: like {@link #addOwnMutation}, for the result of a keyed write that takes no version. */
+  void addOutcome(Change outcome, Runnable onApplied);
+
   /** X1: adds another origin's mutation. */
   void addImport(Change mutation);
 

@@ -31,7 +31,7 @@ final class OpenEntry {
 
   /** Adds another origin's mutation, or a change that is no mutation. */
   void addChange(Change change) {
-    hasCopy |= !change.isMutation();
+    hasCopy |= !change.isMutation() && change.getKind() != Change.Kind.OUTCOME;
     change.write(tail);
     byteCount += change.getLength();
   }

@@ -63,7 +63,12 @@ public final class MembershipController implements MembershipView {
   }
 
   void updateInsertTable(UnaryOperator<InsertTable> change) {
-    update(pending -> pending.withInsertTable(change.apply(pending.insertTable())));
+    long floorMillis = replica.state().getKeyedResults().getFloor().computeForInsertMove();
+    update(
+        pending ->
+            pending
+                .withInsertTable(change.apply(pending.insertTable()))
+                .raiseKeyFloor(floorMillis));
   }
 
   /** Logs the result of {@code change}, if it differs, with or after the changes added so far. */

@@ -174,6 +174,7 @@ final class MembershipExchange {
   void tick() {
     reportCommittedRollback();
     adoptRestorePhase();
+    coverKeysOfLostSites();
     Member own = membership.getOwnMember();
     if (!own.isKnown()) {
       membership.setOwnMember(own.withLogId(runtime.settings().startId() | 1));
@@ -200,6 +201,15 @@ final class MembershipExchange {
         }
       }
       case COPYING, SERVING, RETIRED, REMOVED, FENCED, TAKEN_OVER -> {}
+    }
+  }
+
+  /** T9: no master has the results of the keyed writes that a lost site has ordered. */
+  private void coverKeysOfLostSites() {
+    long floorMillis =
+        replica.state().getKeyedResults().getFloor().computeForLostSites(membership.getPending());
+    if (floorMillis > membership.getPending().keyFloorMillis()) {
+      membership.update(pending -> pending.raiseKeyFloor(floorMillis));
     }
   }
 

@@ -56,10 +56,24 @@ final class TombstonePurge {
       return;
     }
     if (membership.getPending().purge().isRoundOpen()) {
-      membership.update(pending -> pending.withPurge(advanceRound(pending.purge())));
+      membership.update(this::advanceRound);
     } else if (isCoordinator()) {
       proposer.tick();
     }
+  }
+
+  /** T9: the insert sites get the released keys without their results, and so need a floor. */
+  private Membership advanceRound(Membership pending) {
+    Membership advanced = pending.withPurge(advanceRound(pending.purge()));
+    if (pending.purge().released().contains(ownSite)
+        || !advanced.purge().released().contains(ownSite)) {
+      return advanced;
+    }
+    long writtenMillis =
+        replica.runtime().expiryClock().getLatestMillis()
+            - replica.runtime().settings().tombstoneRetention().toMillis();
+    return advanced.raiseKeyFloor(
+        replica.state().getKeyedResults().getFloor().computeForRelease(ownSite, writtenMillis));
   }
 
   private PurgeState advanceRound(PurgeState purge) {

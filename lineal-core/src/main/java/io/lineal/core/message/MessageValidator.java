@@ -6,6 +6,8 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.ChangeRun;
 import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.KeyedWrite;
+import io.lineal.core.format.KeyedWrites;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
@@ -17,6 +19,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.format.Sweep;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
@@ -204,6 +207,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         checkSweep(change.getSweep());
         continue;
       }
+      if (change.getKind() == Change.Kind.OUTCOME) {
+        checkOutcome(change);
+        continue;
+      }
       checkRange("the length of a key", change.getKeyLength(), 1, Limits.MAX_KEY_BYTES);
       checkRange("the count of recent writes", change.getRecentWriteCount(), 0, length);
       checkSite(change.getAfterOrigin());
@@ -215,7 +222,32 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       if (change.hasDerivation()) {
         checkDerivation(change);
       }
+      checkKeyedWrites(change.getKeyedWrites());
+      if (change.hasStamp()) {
+        checkKeyedWrite(KeyedWrite.ofMutation(change));
+      }
     }
+  }
+
+  private void checkOutcome(Change outcome) {
+    KeyedWrites keyed = outcome.getKeyedWrites();
+    checkKeyedWrites(keyed);
+    checkRange("the count of outcomes", keyed.writes().size(), 0, 1);
+    if (!keyed.writes().isEmpty()) {
+      var _ = outcome.getOutcomeKey();
+    }
+  }
+
+  private void checkKeyedWrites(KeyedWrites keyed) {
+    checkRange("a key floor", keyed.floorMillis(), 0, IdempotencyStamp.MAX_CREATED_MILLIS);
+    for (KeyedWrite write : keyed.writes()) {
+      checkKeyedWrite(write);
+    }
+  }
+
+  private void checkKeyedWrite(KeyedWrite write) {
+    checkSite(write.toRecentWrite().masterSite());
+    var _ = write.getStatus();
   }
 
   private static void checkDerivation(Change change) {

@@ -154,6 +154,10 @@ public final class Applier {
       state.applyCopyEnd(changes.next());
       return true;
     }
+    if (changes.peek().getKind() == Change.Kind.OUTCOME) {
+      state.getKeyedResults().addOutcome(changes.next());
+      return true;
+    }
     if (changes.peek().getKind() == Change.Kind.SWEEP) {
       if (sweeper.applyStep(changes.peek())) {
         changes.next();

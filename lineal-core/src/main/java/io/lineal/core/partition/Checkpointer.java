@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Write IDs are normally not stored. Instead a checkpoint takes effect only after every write
  * before its position has left the retention of {@link RecentWrites}; replay restores the later
  * ones. An overdue checkpoint stores them and skips that wait, which would limit a copy to one log
- * size per retention.
+ * size per retention. The {@link KeyedResults} before its position are always stored.
  */
 public final class Checkpointer {
   private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(40).toNanos();
@@ -67,6 +67,7 @@ public final class Checkpointer {
     private final long exportedSequence = state.getExportedSequence();
     private final @Nullable UnauditedCopy unauditedCopy = state.getCopies().getUnauditedCopy();
     private final LoadProgress load = state.getLoad().getProgress();
+    private final long keyedResultNumber = state.getKeyedResults().getNextNumber();
     private final long startNanos = runtime.getNanos();
     private final boolean wasRequested = requested;
     private boolean flushed;
@@ -231,6 +232,7 @@ public final class Checkpointer {
     if (checkpoint.progress.membership().getRestorePhase() == RestorePhase.LOADING) {
       checkpoint.load.write(prefix);
     }
+    state.getKeyedResults().store(prefix, checkpoint.keyedResultNumber);
     StoredWrites.Encoder encoder = new StoredWrites.Encoder(prefix.finish());
     if (!checkpoint.haveWritesExpired()) {
       state.getRecentWrites().store(encoder);

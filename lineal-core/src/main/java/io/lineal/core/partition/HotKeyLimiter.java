@@ -1,6 +1,8 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.CarriedWrites;
 import io.lineal.core.format.Change;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +20,13 @@ public final class HotKeyLimiter {
   /** Leaves a tenth of the IDs for writes that are pending, and for partial intervals. */
   private static final int MAX_WRITES_PER_INTERVAL =
       Change.MAX_RECENT_WRITE_COUNT * 9 / 10 / (RecentWrites.RETENTION_MILLIS / INTERVAL_MILLIS);
+
+  /** T7: a keyed write is larger, and is remembered for longer. */
+  private static final int KEYED_WRITE_WEIGHT =
+      (int)
+          Math.ceilDiv(
+              CarriedWrites.KEYED_WEIGHT * IdempotencyStamp.RETENTION_MILLIS,
+              RecentWrites.RETENTION_MILLIS);
 
   /** Covers the time until the IDs have expired, and the requester's backoff after that. */
   private static final long DURATION_NANOS =
@@ -51,7 +60,7 @@ public final class HotKeyLimiter {
   }
 
   /** Counts a write to {@code key}, or returns false if it must be refused. */
-  public boolean tryAdmitWrite(Key key) {
+  public boolean tryAdmitWrite(Key key, boolean isKeyed) {
     Limit limit = limits.isEmpty() ? null : limits.get(key);
     if (limit == null) {
       return true;
@@ -61,7 +70,8 @@ public final class HotKeyLimiter {
       limit.intervalEndNanos = nowNanos + INTERVAL_NANOS;
       limit.writeCount = 0;
     }
-    return ++limit.writeCount <= MAX_WRITES_PER_INTERVAL;
+    limit.writeCount += isKeyed ? KEYED_WRITE_WEIGHT : 1;
+    return limit.writeCount <= MAX_WRITES_PER_INTERVAL;
   }
 
   public void removeExpiredLimits() {

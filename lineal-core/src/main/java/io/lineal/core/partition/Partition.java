@@ -50,6 +50,11 @@ public record Partition(
       if (state.getLoad().isLoading()) {
         state.getLoad().restoreProgress(LoadProgress.read(input.orElseThrow()));
       }
+      if (Progress.hasDeletionLimit(metadata)) {
+        state
+            .getKeyedResults()
+            .restore(input.orElseThrow().limit(StoredWrites.findStartOffset(metadata)));
+      }
     }
     return new Partition(
         runtime,

@@ -1,11 +1,14 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.CarriedWrites;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.KeyedWrites;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
+import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.FormatLevel;
@@ -15,6 +18,7 @@ import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of a partition. It applies each committed change to the records, as the {@link
@@ -25,6 +29,7 @@ public final class PartitionState {
   private final Records records;
   private final LostRecordFilter lostRecords;
   private final RecentWrites recentWrites;
+  private final KeyedResults keyedResults;
   private final WriteExpiry writeExpiry;
   private final FenceTimer fenceTimer;
   private final CursorHistory cursorHistory;
@@ -59,6 +64,11 @@ public final class PartitionState {
     this.records = records;
     this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(runtime::getNanos);
+    this.keyedResults =
+        new KeyedResults(
+            runtime.settings().memoryLimits().getKeyedResultBytes(),
+            runtime.expiryClock()::getEarliestMillis,
+            runtime.expiryClock()::getLatestMillis);
     this.writeExpiry = new WriteExpiry(runtime, recentWrites);
     this.fenceTimer = new FenceTimer(runtime);
     this.cursorHistory = new CursorHistory(runtime);
@@ -233,6 +243,22 @@ public final class PartitionState {
     return recentWrites;
   }
 
+  public KeyedResults getKeyedResults() {
+    return keyedResults;
+  }
+
+  /** B3: returns the results of the writes to {@code key}, or null if there are too many. */
+  public @Nullable CarriedWrites collectWrites(Key key) {
+    List<RecentWrite> recent = recentWrites.collect(key);
+    if (recent == null) {
+      return null;
+    }
+    KeyedWrites keyed =
+        keyedResults.collect(key, Change.MAX_RECENT_WRITE_COUNT / CarriedWrites.KEYED_WEIGHT);
+    CarriedWrites carried = new CarriedWrites(recent, keyed);
+    return carried.getWeight() <= Change.MAX_RECENT_WRITE_COUNT ? carried : null;
+  }
+
   public WriteExpiry getWriteExpiry() {
     return writeExpiry;
   }
@@ -282,6 +308,7 @@ public final class PartitionState {
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
       recentWrites.addWritesOf(change, key, runtime.getSite());
     }
+    keyedResults.addWritesOf(change, key, runtime.getSite());
     return applyDecision(decision, change, key, handle);
   }
 
@@ -289,6 +316,7 @@ public final class PartitionState {
   boolean applyAhead(Change change, Key key, long handle) {
     appliedBytes += change.getLength();
     recentWrites.addWritesOf(change, key, runtime.getSite());
+    keyedResults.addWritesOf(change, key, runtime.getSite());
     writeExpiry.handleWriteAhead();
     return applyDecision(versionRules.decideAhead(change, key, handle), change, key, handle);
   }
@@ -342,6 +370,8 @@ public final class PartitionState {
   }
 
   void finishEntry(LogEntry entry) {
+    keyedResults.getFloor().handleEntry(getMembership(), entry.membership(), entry.createdMillis());
+    keyedResults.removeExpired();
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     exportedSequence = entry.exportedSequence();
     history.addEntry(getPosition(), entry.bytes());
@@ -352,6 +382,9 @@ public final class PartitionState {
 
   /** B7: adopts the progress of the local replica whose records have been copied. */
   void finishLocalCopy(Progress source) {
+    keyedResults
+        .getFloor()
+        .handleEntry(getMembership(), source.membership(), runtime.expiryClock().getEntryMillis());
     copies.finishLocalCopy(cursor.copy(), source);
     cursor.raiseTo(source.cursor());
     predecessors = predecessors.copy();

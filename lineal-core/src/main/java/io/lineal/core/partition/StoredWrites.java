@@ -54,12 +54,22 @@ final class StoredWrites {
     }
   }
 
+  /** Returns the offset of the first write in {@code checkpoint}. */
+  static int findStartOffset(byte[] checkpoint) {
+    int footerOffset = checkpoint.length - FOOTER_BYTES;
+    int writeBytes = 3 * Long.BYTES + (isWide(checkpoint) ? Long.BYTES : Short.BYTES) + Short.BYTES;
+    return footerOffset - Bytes.getInt(checkpoint, footerOffset + Long.BYTES) * writeBytes;
+  }
+
+  private static boolean isWide(byte[] checkpoint) {
+    return checkpoint[0] >= WIDE_RESULT_FORMAT_VERSION;
+  }
+
   static StoredWrites parse(byte[] checkpoint) {
     int footerOffset = checkpoint.length - FOOTER_BYTES;
     StoredWrites writes = new StoredWrites(Bytes.getLong(checkpoint, footerOffset));
-    boolean wide = checkpoint[0] >= WIDE_RESULT_FORMAT_VERSION;
-    int writeBytes = 3 * Long.BYTES + (wide ? Long.BYTES : Short.BYTES) + Short.BYTES;
-    int length = Bytes.getInt(checkpoint, footerOffset + Long.BYTES) * writeBytes;
+    boolean wide = isWide(checkpoint);
+    int length = footerOffset - findStartOffset(checkpoint);
     ByteBuffer input =
         ByteBuffer.wrap(checkpoint, footerOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
     while (input.hasRemaining()) {

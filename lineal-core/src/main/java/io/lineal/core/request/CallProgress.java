@@ -37,7 +37,7 @@ sealed interface CallProgress {
    * T5: the answer to a write that takes no version, which is held until enough other sites have
    * the version in {@code header}.
    */
-  record LocalRejection(Status status, byte[] header) implements CallProgress {}
+  record LocalRejection(Status status, byte[] header, int tag) implements CallProgress {}
 
   /** R2: a remote master's acknowledgement, which is held until this site has applied the write. */
   record RemoteCommit(byte[] record, int affectedCount) implements CallProgress {}

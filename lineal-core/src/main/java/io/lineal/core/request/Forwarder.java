@@ -283,7 +283,7 @@ final class Forwarder {
               epoch,
               reply.requestId(),
               reply.status(),
-              0,
+              reply.affectedCount(),
               Arrays.copyOf(reply.record(), RecordFormat.HEADER_BYTES),
               Bytes.EMPTY);
     }

@@ -51,6 +51,10 @@ final class MasterRouter {
         && write.hasPredecessor()
         && replica.state().getFormatLevel() == FormatLevel.PREVIOUS) {
       calls.fail(call, Status.NOT_ORDERED); // T6: the master may not know predecessors.
+    } else if (call.request instanceof WriteRequest write
+        && write.stamp() != null
+        && replica.state().getFormatLevel() == FormatLevel.PREVIOUS) {
+      calls.fail(call, Status.NOT_FINALIZED);
     } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {

@@ -1,9 +1,9 @@
 package io.lineal.core.request;
 
+import io.lineal.core.format.CarriedWrites;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Derivation;
 import io.lineal.core.format.Membership;
-import io.lineal.core.format.RecentWrite;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
@@ -12,7 +12,6 @@ import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an ordered write its version and sequence (C5), and encodes it as a delta or whole. */
@@ -40,7 +39,7 @@ final class MutationEncoder {
       byte[] previous,
       WriteEffect effect,
       int nextMaster,
-      List<RecentWrite> carried,
+      CarriedWrites carried,
       boolean isDelta) {
     byte[] record = effect.record();
     RecordFormat.setState(record, computeNextVersion(previous), nextMaster, effect.isPresent());
@@ -65,7 +64,8 @@ final class MutationEncoder {
             effect.result(),
             runtime.scheduler().getWallMillis(),
             /* multiSite= */ write.siteCount() > 1,
-            isDerived ? createDerivation(write, previous, effect) : null);
+            isDerived ? createDerivation(write, previous, effect) : null,
+            write.stamp());
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)
         : Change.createImage(write.key(), record, metadata, carried);

@@ -3,6 +3,7 @@ package io.lineal.core.request;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.KeyedWrite;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.protocol.Bytes;
@@ -32,7 +33,8 @@ final class Overlay {
     private long heldBytes;
   }
 
-  private record PendingWrite(RecentWrite result, int heldBytes) {}
+  private record PendingWrite(
+      RecentWrite result, @Nullable KeyedWrite keyedResult, int heldBytes) {}
 
   /** {@code heldBytes} counts the memory of the pending writes. */
   Overlay(SharedPool.Share heldBytes) {
@@ -77,9 +79,19 @@ final class Overlay {
     requireNonNull(keys.get(key)).isChecked = true;
   }
 
-  List<RecentWrite> getWrites(Key key) {
+  /** Adds each pending write to {@code key} to one of the two lists. */
+  void collectWrites(Key key, List<RecentWrite> recent, List<KeyedWrite> keyed) {
     PendingKey pending = find(key);
-    return pending == null ? List.of() : pending.writes.stream().map(PendingWrite::result).toList();
+    if (pending == null) {
+      return;
+    }
+    for (PendingWrite write : pending.writes) {
+      if (write.keyedResult() == null) {
+        recent.add(write.result());
+      } else {
+        keyed.add(write.keyedResult());
+      }
+    }
   }
 
   boolean containsWrite(Key key, long writeId) {
@@ -128,7 +140,10 @@ final class Overlay {
     pending.record = record;
     pending.isDelta = isDelta;
     pending.writes.add(
-        new PendingWrite(RecentWrite.of(mutation, RecentWrites.RETENTION_MILLIS), writeBytes));
+        new PendingWrite(
+            RecentWrite.of(mutation, RecentWrites.RETENTION_MILLIS),
+            mutation.hasStamp() ? KeyedWrite.ofMutation(mutation) : null,
+            writeBytes));
     pending.heldBytes += writeBytes;
     heldBytes.add(writeBytes);
   }

@@ -330,9 +330,9 @@ final class PendingCalls implements CallQueue.Calls {
   static boolean isDefinite(Call call, Status status, byte[] record) {
     return status == Status.OK
         || call.unresolvedAttempts == 0
-        || (status == Status.CONDITION_FAILED
-            && call.request instanceof WriteRequest write
-            && write.isObsoleteAt(record));
+        || (call.request instanceof WriteRequest write
+            && (write.isRecordedAs(status)
+                || (status == Status.CONDITION_FAILED && write.isObsoleteAt(record))));
   }
 
   private boolean finishCall(Call call, Status status) {

@@ -1,8 +1,8 @@
 package io.lineal.core.request;
 
+import io.lineal.core.format.CarriedWrites;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
-import io.lineal.core.format.RecentWrite;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaRuntime;
@@ -20,9 +20,7 @@ import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +41,7 @@ final class Sequencer {
   private final WriteAcknowledger acknowledger;
   private final WriteAdmission admission;
   private final MutationEncoder encoder;
+  private final RetryResolver retries;
 
   /** Runs once the write is applied. A lambda would be allocated without the JVM's intrinsic. */
   private final class OrderedWrite implements Runnable {
@@ -92,6 +91,7 @@ final class Sequencer {
     this.acknowledger = new WriteAcknowledger(runtime, replication, calls);
     this.admission =
         new WriteAdmission(replica, commitLog, replication, calls, overlay, acknowledger);
+    this.retries = new RetryResolver(replica, commitLog, calls, overlay, acknowledger, admission);
     this.encoder = new MutationEncoder(replica, commitLog, replication);
   }
 
@@ -111,10 +111,7 @@ final class Sequencer {
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
   void handleWrite(Call call, WriteRequest write, long handle) {
     Key key = write.key();
-    RecentWrite duplicate = replica.state().getRecentWrites().find(key, write.writeId());
-    if (duplicate != null) {
-      acknowledger.acknowledgeDuplicate(
-          call, write, duplicate, replica.records().peekHeader(handle));
+    if (retries.tryAnswerRepeat(call, write, handle)) {
       return;
     }
     if (replica.records().isExpiryUndecided(handle)
@@ -127,9 +124,11 @@ final class Sequencer {
       return;
     }
     byte[] pending = overlay.findRecord(key);
-    if (isMoveOrdered(key, handle, pending)
-        || (pending != null && overlay.containsWrite(key, write.writeId()))) {
+    if (isMoveOrdered(key, handle, pending) || retries.isPending(write)) {
       calls.awaitBarrier(call);
+      return;
+    }
+    if (retries.refuseKey(call, write)) {
       return;
     }
     if (followsExpiry(call, handle, pending)) {
@@ -145,7 +144,7 @@ final class Sequencer {
     }
     byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
     boolean omitsValues = pending == null && WriteEffect.canOmitValues(write, header);
-    if (write.isConditionMet(header)
+    if ((write.stamp() != null || write.isConditionMet(header))
         && !admission.admitOrEnqueue(call, write, /* hasPendingWrite= */ pending != null)) {
       return;
     }
@@ -157,11 +156,15 @@ final class Sequencer {
     if (write.hasPredecessor()
         && (effect.status() != Status.OK || !admission.canFollowPredecessor(write))) {
       calls.fail(call, Status.NOT_ORDERED);
-    } else if (effect.status() != Status.OK) {
+    } else if (effect.status() != Status.OK && !write.isRecordedAs(effect.status())) {
       rejectWrite(call, write, handle);
     } else if (!admission.refuseWrite(call, write, /* usesKeyRate= */ !call.hasUsedKeyRate)) {
       call.hasUsedKeyRate = true;
-      orderWrite(call, write, handle, previous, effect, omitsValues);
+      if (effect.status() == Status.OK) {
+        orderWrite(call, write, handle, previous, effect, omitsValues);
+      } else {
+        retries.orderRejection(call, write, effect.status(), previous);
+      }
     }
   }
 
@@ -262,11 +265,12 @@ final class Sequencer {
         && !followsExpiry(call, handle, /* pending= */ null)) {
       byte[] committed = copyCommitted(write, handle);
       Status status = evaluateWrite(call, write, committed, /* omitsValues= */ false).status();
-      if (status != Status.OK) {
+      if (status != Status.OK && !write.isRecordedAs(status)) {
+        int tag = write.stamp() == null ? 0 : write.stamp().tag();
         acknowledger.rejectIfReplicated(
             call,
             write,
-            new LocalRejection(status, Arrays.copyOf(committed, RecordFormat.HEADER_BYTES)));
+            new LocalRejection(status, Arrays.copyOf(committed, RecordFormat.HEADER_BYTES), tag));
         return;
       }
     }
@@ -283,8 +287,8 @@ final class Sequencer {
     Key key = write.key();
     boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
     int nextMaster = automatic ? movePolicy.selectMaster(call, previous) : write.masterSite();
-    List<RecentWrite> carried =
-        nextMaster == runtime.getSite() ? List.of() : collectRecentWrites(key);
+    CarriedWrites carried =
+        nextMaster == runtime.getSite() ? CarriedWrites.NONE : retries.collectWrites(key);
     if (carried == null) {
       movePolicy.recordMove(key, Change.MAX_RECENT_WRITE_COUNT);
       if (!automatic) {
@@ -293,7 +297,7 @@ final class Sequencer {
         return;
       }
       nextMaster = runtime.getSite();
-      carried = List.of();
+      carried = CarriedWrites.NONE;
     }
     boolean isDelta = encoder.isDelta(call, write, previous, effect, nextMaster);
     if (omitsValues && !isDelta) {
@@ -312,7 +316,7 @@ final class Sequencer {
       return;
     }
     // A checked call runs this method twice, and its first run must not bar its own move.
-    movePolicy.recordMove(key, carried.size());
+    movePolicy.recordMove(key, carried.getWeight());
     calls.suspend(call, WaitCause.QUEUE_COMMIT);
     call.unresolvedAttempts++;
     Change mutation =
@@ -325,15 +329,5 @@ final class Sequencer {
     LocalCommit result = LocalCommit.create(write, effect.record(), effect.result());
     commitLog.addOwnMutation(mutation, new OrderedWrite(call, write, result, mutation.getLength()));
     changeReporter.recordMutation(key);
-  }
-
-  private @Nullable List<RecentWrite> collectRecentWrites(Key key) {
-    List<RecentWrite> committed = replica.state().getRecentWrites().collect(key);
-    if (committed == null) {
-      return null;
-    }
-    List<RecentWrite> writes = new ArrayList<>(committed);
-    writes.addAll(overlay.getWrites(key));
-    return writes;
   }
 }

@@ -74,7 +74,8 @@ final class WriteAcknowledger {
   void rejectIfReplicated(Call call, WriteRequest write, LocalRejection rejection) {
     if (RecordFormat.getVersion(rejection.header(), 0) == 0
         || isReplicated(write, rejection.header())) {
-      calls.replyWithHeader(call, rejection.status(), rejection.header());
+      calls.reply(
+          call, rejection.status(), rejection.tag(), rejection.header(), RecordFormat.HEADER_BYTES);
     } else if (lacksConfirmingSites(write)) {
       failUnconfirmable(call);
     } else {

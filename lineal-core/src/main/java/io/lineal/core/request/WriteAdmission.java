@@ -193,7 +193,9 @@ final class WriteAdmission {
       // W7: the write was forwarded, or arrived before the restore's start or end was logged.
       calls.fail(call, write.isRestore() ? Status.INVALID : Status.RESTORING);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
-        || (usesKeyRate && !movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
+        || (usesKeyRate
+            && !movesExplicitly
+            && !hotKeyLimiter.tryAdmitWrite(write.key(), write.stamp() != null))) {
       calls.failOverloaded(call, OverloadCause.HOT_KEY);
     } else if (replication.isLogFull()) {
       calls.fail(call, Status.QUEUE_FULL);

@@ -324,7 +324,9 @@ final class Follower {
       ByteSink selected = new ByteSink(0);
       for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
         Change change = changes.next();
-        if (change.hasRecord() && change.getKey().getSlot() <= reachedSlot) {
+        if (change.hasRecord()
+            ? change.getKey().getSlot() <= reachedSlot
+            : change.getKind() == Change.Kind.OUTCOME) {
           change.write(selected);
         }
       }

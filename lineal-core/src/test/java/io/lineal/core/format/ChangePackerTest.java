@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -128,15 +130,22 @@ class ChangePackerTest {
             drawLong(),
             drawLong(),
             random.nextBoolean(),
-            derivation);
+            derivation,
+            random.nextBoolean() ? null : new IdempotencyStamp(1, drawLong(), 0));
     List<RecentWrite> recentWrites =
         Stream.generate(() -> new RecentWrite(drawLong(), 5, 1, drawLong(), 1000))
             .limit(random.nextInt(3))
             .toList();
+    KeyedWrite keyedWrite = new KeyedWrite(drawLong(), 5, drawLong(), drawLong(), 1);
+    CarriedWrites carried =
+        new CarriedWrites(
+            recentWrites,
+            new KeyedWrites(random.nextInt(2), Collections.nCopies(random.nextInt(3), keyedWrite)));
     SequenceVector vector = new SequenceVector(random.nextInt(3));
-    return switch (random.nextInt(4)) {
-      case 0 -> Change.createImage(key, record, metadata, recentWrites);
-      case 1 -> Change.createCopy(key, record, recentWrites);
+    return switch (random.nextInt(5)) {
+      case 0 -> Change.createImage(key, record, metadata, carried);
+      case 1 -> Change.createCopy(key, record, carried);
+      case 3 -> Change.createOutcome(key, keyedWrite);
       case 2 -> Change.createCopyEnd(vector, vector, vector);
       default ->
           Change.createDelta(key, RecordFormat.createHeader(drawLong(), 1), record, metadata);

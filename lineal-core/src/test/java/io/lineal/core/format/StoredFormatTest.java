@@ -186,7 +186,8 @@ class StoredFormatTest {
         List.of(new LostRange(0, 7, 1L << 48, 1000, LostRange.Kind.REBUILD)),
         2000,
         PurgeState.NONE,
-        FormatLevel.PREVIOUS);
+        FormatLevel.PREVIOUS,
+        /* keyFloorMillis= */ 0);
   }
 
   private static SequenceVector createVector() {

@@ -318,7 +318,8 @@ class MessageCodecTest {
         drawLostRanges(),
         drawLong(),
         random.nextBoolean() ? PurgeState.NONE : drawPurgeState(),
-        FormatLevel.PREVIOUS);
+        FormatLevel.PREVIOUS,
+        /* keyFloorMillis= */ 0);
   }
 
   private PurgeState drawPurgeState() {

@@ -64,7 +64,7 @@ class MessageValidatorTest {
                 Key.of("user"),
                 header,
                 field,
-                new Change.Metadata(0, 1, 1, 5, 0, false, derivation))
+                new Change.Metadata(0, 1, 1, 5, 0, false, derivation, /* stamp= */ null))
             .bytes();
 
     assertThat(decodeBatch(mutation)).isInstanceOf(Message.StreamBatch.class);

@@ -25,7 +25,7 @@ class HotKeyLimiterTest {
     offerWrites(RecentWrites.RETENTION_MILLIS);
 
     assertThat(writes.collect(HOT_KEY)).hasSizeGreaterThan(200_000);
-    assertThat(limiter.tryAdmitWrite(Key.of("other"))).isTrue();
+    assertThat(limiter.tryAdmitWrite(Key.of("other"), /* isKeyed= */ false)).isTrue();
   }
 
   @Test
@@ -41,7 +41,7 @@ class HotKeyLimiterTest {
 
   private void offerWrites(int durationMillis) {
     for (int index = 0; index < durationMillis * WRITES_PER_MILLISECOND; index++) {
-      if (limiter.tryAdmitWrite(HOT_KEY)) {
+      if (limiter.tryAdmitWrite(HOT_KEY, /* isKeyed= */ false)) {
         version++;
         writes.add(HOT_KEY, new RecentWrite(version, version, 0, 0, RecentWrites.RETENTION_MILLIS));
       }

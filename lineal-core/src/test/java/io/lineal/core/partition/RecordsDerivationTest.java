@@ -108,7 +108,8 @@ class RecordsDerivationTest {
         result,
         /* commitTimeMillis= */ 0,
         /* multiSite= */ false,
-        derivation);
+        derivation,
+        /* stamp= */ null);
   }
 
   private static byte[] createRecord(long version, long sequence, String name, long count) {

@@ -75,7 +75,7 @@ final class EndpointDispatcher {
     if (message.failure() != null
         && (token.isEmpty() || message.head().decoderResult().isFailure())) {
       // A token may be in the part that was not read, and a weaker one would replace it.
-      return completedFuture(message.failure().toResponse());
+      return completedFuture(message.failure().forRequest(message.head()).toResponse());
     }
     Session session;
     try {
@@ -102,7 +102,8 @@ final class EndpointDispatcher {
           failure == null
               ? result
               : HttpConnection.addChallenge(
-                  Problem.from(failure).toResponse(), message.head().headers());
+                  Problem.from(failure).forRequest(message.head()).toResponse(),
+                  message.head().headers());
       return response.withHeader(SESSION_HEADER, session.getToken().encode());
     }
   }

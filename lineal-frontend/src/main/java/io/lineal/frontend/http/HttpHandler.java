@@ -62,7 +62,7 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
         guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
     long readStartNanos = getReadStartNanos(arrival);
     return dispatcher.dispatch(
-        isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
+        isServed ? message : refuseRequest(message, guard.describeConnectionLimit()),
         connection,
         policy -> {
           setIdentity(policy);
@@ -111,9 +111,16 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
 
   @Override
   protected ReceivedRequest createOverloadRequest(String cause) {
+    return createFailedRequest(Problem.ofOverload(cause));
+  }
+
+  @Override
+  protected ReceivedRequest refuseRequest(ReceivedRequest message, String cause) {
+    return createFailedRequest(Problem.ofOverload(cause).forRequest(message.head()));
+  }
+
+  private static ReceivedRequest createFailedRequest(Problem failure) {
     return new ReceivedRequest(
-        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
-        Bytes.EMPTY,
-        Problem.ofOverload(cause));
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), Bytes.EMPTY, failure);
   }
 }

@@ -12,11 +12,14 @@ import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.protocol.RecordTooLargeException;
+import io.lineal.protocol.Status;
 import io.lineal.security.AuthenticationException;
 import io.lineal.security.AuthorizationException;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +31,17 @@ final class Problem extends RuntimeException {
   private final int statusCode;
   private final String code;
 
+  /** The code with which this attempt of a keyed write was refused, or null. */
+  private final @Nullable String refusalCode;
+
   Problem(HttpResponseStatus status, String code, String detail) {
+    this(status, code, detail, /* refusalCode= */ null);
+  }
+
+  private Problem(
+      HttpResponseStatus status, String code, String detail, @Nullable String refusalCode) {
     super(detail, null, false, false);
+    this.refusalCode = refusalCode;
     this.statusCode = status.code();
     this.code = code;
   }
@@ -70,13 +82,35 @@ final class Problem extends RuntimeException {
     HttpResponseStatus status =
         switch (refusal.getStatus()) {
           case TOO_LARGE -> REQUEST_ENTITY_TOO_LARGE;
+          case KEY_REUSED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
           case INVALID -> BAD_REQUEST;
           case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
           case NOT_AN_INTEGER, OVERFLOW, VERSION_NOT_FOUND, ALIAS_TAKEN ->
               HttpResponseStatus.CONFLICT;
           default -> SERVICE_UNAVAILABLE;
         };
-    return new Problem(status, refusal.getStatus().name().toLowerCase(Locale.ROOT), detail);
+    return new Problem(status, getCode(refusal.getStatus()), detail);
+  }
+
+  private static String getCode(Status status) {
+    String name = status.name().toLowerCase(Locale.ROOT);
+    return switch (status) {
+      case KEY_REUSED, KEY_EXPIRED, KEY_IN_FUTURE, KEY_LIMIT -> "idempotency_" + name;
+      case NOT_FINALIZED -> "upgrade_" + name;
+      default -> name;
+    };
+  }
+
+  /** T3: the refusal of a keyed write says nothing about its other attempts. */
+  Problem forRequest(HttpRequest request) {
+    boolean isRefusal =
+        statusCode == SERVICE_UNAVAILABLE.code()
+            || statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code();
+    if (!isRefusal || !RetryHeaders.isKeyedWrite(request)) {
+      return this;
+    }
+    String detail = UnknownOutcomeException.describeRefusedAttempt(String.valueOf(getMessage()));
+    return new Problem(GATEWAY_TIMEOUT, "unknown_outcome", detail, code);
   }
 
   Response toResponse() {
@@ -98,5 +132,8 @@ final class Problem extends RuntimeException {
     generator.writeNumberField("status", statusCode);
     generator.writeStringField("code", code);
     generator.writeStringField("detail", getMessage());
+    if (refusalCode != null) {
+      generator.writeStringField("refusal", refusalCode);
+    }
   }
 }

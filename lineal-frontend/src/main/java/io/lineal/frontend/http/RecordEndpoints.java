@@ -11,6 +11,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED
 
 import io.lineal.client.AliasTakenException;
 import io.lineal.client.ConditionFailedException;
+import io.lineal.client.IdempotencyKey;
 import io.lineal.client.LinealException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
@@ -208,10 +208,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     if (parameters.getText("sites") != null) {
       write = write.withSiteCount((int) parameters.getNumber("sites", 1, 1, node.countSites()));
     }
-    WriteDeadline deadline = parseDeadline(request.message().head().headers());
-    if (deadline != null) {
-      write = records.applyDeadline(request.caller(), key, write, deadline);
-    }
+    write = applyRetryHeaders(request, write);
     return records
         .write(request.caller(), key, write, request.session())
         .thenApply(
@@ -226,18 +223,16 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         .exceptionally(failure -> describeFailure(key, failure, json));
   }
 
-  private static @Nullable WriteDeadline parseDeadline(HttpHeaders headers) {
-    String time = headers.get("Lineal-Deadline");
-    String id = headers.get("Lineal-Write-Id");
-    if (time == null && id == null) {
-      return null;
-    }
-    if (time == null || !time.matches("[0-9]{1,18}")) {
-      throw Problem.ofBadRequest(
-          "invalid_deadline",
-          "Lineal-Deadline must be a Unix time in milliseconds, and Lineal-Write-Id needs it");
-    }
-    return new WriteDeadline(Long.parseLong(time), id);
+  private Write applyRetryHeaders(ApiRequest request, Write write) {
+    HttpHeaders headers = request.message().head().headers();
+    IdempotencyKey idempotencyKey = RetryHeaders.parseIdempotencyKey(headers);
+    WriteDeadline deadline = RetryHeaders.parseDeadline(headers);
+    Write keyed =
+        idempotencyKey == null
+            ? write
+            : records.applyIdempotencyKey(
+                request.caller(), request.getKey(), write, idempotencyKey);
+    return deadline == null ? keyed : records.applyDeadline(keyed, deadline);
   }
 
   private static Response describeFailure(Key key, Throwable failure, RecordJson json) {
@@ -250,7 +245,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
       return Problem.from(taken)
           .toResponse(generator -> generator.writeStringField("alias", taken.getAlias()));
     }
-    return Problem.from(failure).toResponse();
+    throw Problem.from(failure);
   }
 
   private static Problem createConditionProblem(String detail) {

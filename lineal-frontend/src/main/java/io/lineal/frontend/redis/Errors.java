@@ -33,6 +33,7 @@ final class Errors {
             case TOO_LARGE, INVALID -> Reply.error("ERR " + cause.getMessage());
             case NOT_AN_INTEGER -> Reply.error("ERR hash value is not an integer");
             case OVERFLOW -> Reply.error("ERR increment or decrement would overflow");
+            case KEY_REUSED -> Reply.error("KEYREUSED " + cause.getMessage());
             case FORBIDDEN -> Reply.error("NOPERM " + cause.getMessage());
             default -> new Reply.Refusal("REFUSED " + cause.getMessage());
           };

@@ -28,7 +28,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private static final int REQUEST_BYTES = 192;
   static final int WORD_BYTES = 24;
 
-  private static final RedisRequest SHED_REQUEST =
+  private static final RedisRequest.Rejected SHED_REQUEST =
       new RedisRequest.Rejected(CommandRunner.SHED_REPLY.text(), /* fatal= */ false);
 
   private static final Reply.Refusal OVERLOAD_REPLY =
@@ -202,7 +202,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected RedisRequest shedRequest(RedisRequest request) {
-    return request instanceof RedisRequest.Command && !isLast(request) ? SHED_REQUEST : request;
+    return request instanceof RedisRequest.Command && !isLast(request)
+        ? KeyedRefusals.adaptRequest(request, SHED_REQUEST)
+        : request;
   }
 
   /** A close would make the client resend its whole pipeline, applied writes included. */
@@ -211,7 +213,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     return isLast(request)
             || (request instanceof RedisRequest.Rejected rejected && rejected.isRefusal())
         ? request
-        : RedisRequest.Rejected.createRefusal(cause);
+        : KeyedRefusals.adaptRequest(request, RedisRequest.Rejected.createRefusal(cause));
   }
 
   @Override
@@ -232,7 +234,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected ByteBuf encode(RedisRequest request, Result result) {
-    ByteBuf encoded = RespWriter.encodeReply(result.reply(), result.resp3());
+    ByteBuf encoded =
+        KeyedRefusals.adaptReply(
+            request, RespWriter.encodeReply(result.reply(), result.resp3()), result.resp3());
     running.recordReply(encoded.readableBytes(), result.reply() instanceof Reply.Refusal);
     return encoded;
   }

@@ -19,7 +19,7 @@ sealed interface RedisRequest {
     }
 
     boolean isRefusal() {
-      return error.startsWith("REFUSED ");
+      return error.startsWith("REFUSED ") || error.startsWith(KeyedRefusals.PREFIX);
     }
   }
 }

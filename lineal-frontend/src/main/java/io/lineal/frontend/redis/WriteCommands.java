@@ -2,28 +2,20 @@ package io.lineal.frontend.redis;
 
 import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
 import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
-import io.lineal.frontend.service.WriteDeadline;
 import io.lineal.protocol.FieldsBuilder;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** The commands that write. */
 record WriteCommands(RecordService records, IntSupplier siteCounter) {
-  private static final List<String> ALIAS_OPTIONS = List.of("ALIAS", "UNALIAS");
-
   void addTo(CommandTable table) {
     table.addWrite(
         "HSET",
@@ -38,7 +30,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     table.addWrite("HDEL", -3, FIRST, this::removeFields);
     table.addWrite("DEL", -2, ALL, this::deleteRecords);
     table.addWrite("UNLINK", -2, ALL, this::deleteRecords);
-    table.addWrite("RECORD.SET", -5, FIRST, this::setRecord);
+    new RecordWriteCommands(records, siteCounter).addTo(table);
   }
 
   private CompletableFuture<Reply> setIfAbsent(Invocation call) {
@@ -69,7 +61,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   }
 
   /** Parses the names and values that start at {@code startIndex}. */
-  private static Write parseUpdate(Invocation call, int startIndex) {
+  static Write parseUpdate(Invocation call, int startIndex) {
     int wordCount = call.getWordCount() - startIndex;
     if (wordCount == 0 || wordCount % 2 != 0) {
       throw Invocation.createArityError(call.getKeyword(0));
@@ -79,60 +71,6 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
       fields.set(call.getBytes(index), call.getBytes(index + 1));
     }
     return Write.update(fields.build());
-  }
-
-  private CompletableFuture<Reply> setRecord(Invocation call) {
-    int fieldsIndex = 2;
-    while (fieldsIndex < call.getWordCount() && !call.getKeyword(fieldsIndex).equals("FIELDS")) {
-      fieldsIndex += 2;
-    }
-    if (fieldsIndex >= call.getWordCount()) {
-      throw Invocation.createSyntaxError(
-          "expected [IFVERSION version] [SITES n] [ALIAS alias ...] [UNALIAS alias ...] [DEADLINE time [ID id]] FIELDS field value ...");
-    }
-    boolean hasFields = fieldsIndex + 1 < call.getWordCount();
-    Write write = hasFields ? parseUpdate(call, fieldsIndex + 1) : Write.update(Map.of());
-    Map<String, Integer> valueIndexes = new HashMap<>();
-    for (int index = 2; index < fieldsIndex; index += 2) {
-      String option = call.getKeyword(index);
-      if (valueIndexes.put(option, index + 1) != null && !ALIAS_OPTIONS.contains(option)) {
-        throw Invocation.createSyntaxError("option " + option + " is repeated");
-      }
-      write =
-          switch (option) {
-            case "IFVERSION" -> write.ifVersion(call.getInteger(index + 1));
-            case "ALIAS" -> write.withAliases(call.getText(index + 1));
-            case "UNALIAS" -> write.withoutAliases(call.getText(index + 1));
-            case "SITES" -> write.withSiteCount(parseSiteCount(call, index + 1));
-            case "DEADLINE", "ID" -> write;
-            default -> throw Invocation.createSyntaxError("unknown option " + option);
-          };
-    }
-    if (!hasFields && Collections.disjoint(ALIAS_OPTIONS, valueIndexes.keySet())) {
-      throw Invocation.createArityError(call.getKeyword(0));
-    }
-    Integer deadlineIndex = valueIndexes.get("DEADLINE");
-    Integer idIndex = valueIndexes.get("ID");
-    if (deadlineIndex != null) {
-      String id = idIndex == null ? null : new String(call.getBytes(idIndex), ISO_8859_1);
-      WriteDeadline deadline = new WriteDeadline(call.getInteger(deadlineIndex), id);
-      write = records.applyDeadline(call.caller(), call.getKey(), write, deadline);
-    } else if (idIndex != null) {
-      throw Invocation.createSyntaxError("ID needs a DEADLINE");
-    }
-    return records
-        .write(call.caller(), call.getKey(), write, null)
-        .thenApply(result -> Reply.integer(result.version()));
-  }
-
-  private int parseSiteCount(Invocation call, int index) {
-    long count = call.getInteger(index);
-    int siteCount = siteCounter.getAsInt();
-    if (count < 1 || count > siteCount) {
-      throw new IllegalArgumentException(
-          String.format(Locale.ROOT, "SITES is %d; expected 1 to %d", count, siteCount));
-    }
-    return (int) count;
   }
 
   private CompletableFuture<Reply> removeFields(Invocation call) {

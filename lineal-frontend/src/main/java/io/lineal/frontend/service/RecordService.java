@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.lineal.client.AliasReader;
+import io.lineal.client.IdempotencyKey;
 import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
@@ -12,6 +13,7 @@ import io.lineal.client.Session;
 import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.client.WriteLink;
 import io.lineal.client.WriteResult;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.NodeContext;
@@ -213,8 +215,23 @@ public final class RecordService {
   }
 
   /** Returns {@code write} with {@code deadline}, or throws its outcome if that has passed. */
-  public Write applyDeadline(Caller caller, Key key, Write write, WriteDeadline deadline) {
-    return deadline.applyTo(write, key, caller.policy().getName(), node.view().getExpiryMillis());
+  public Write applyDeadline(Write write, WriteDeadline deadline) {
+    return deadline.applyTo(write, node.view().getExpiryMillis());
+  }
+
+  /**
+   * T7: returns {@code write} with the caller's {@code idempotencyKey}. Its content must be final.
+   * The front end must report its refusals as unknown outcomes (T3).
+   */
+  public Write applyIdempotencyKey(
+      Caller caller, Key key, Write write, IdempotencyKey idempotencyKey) {
+    if (!isCurrentFormat()) {
+      throw new RefusedException(Status.NOT_FINALIZED);
+    }
+    WriteLink link = idempotencyKey.createLink(write.toRequest(0, key, 0, 0));
+    return write.withLink(
+        new WriteLink(
+            caller.policy().scopeWriteId(link.writeId()), link.predecessorId(), link.stamp()));
   }
 
   /** Returns true if every node knows the links and the conditions of this release. */

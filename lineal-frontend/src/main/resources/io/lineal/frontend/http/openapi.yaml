@@ -45,6 +45,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Alias"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
       requestBody:
@@ -68,6 +69,7 @@ paths:
           description: An alias to remove. Repeatable.
           schema: {$ref: "#/components/schemas/Aliases"}
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
       requestBody:
@@ -84,6 +86,7 @@ paths:
       summary: Delete a record
       parameters:
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses: *writeResponses
   /v1/aliases/{alias}:
     get:
@@ -111,6 +114,7 @@ paths:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Timeout"
         - {name: site, in: query, required: true, schema: {type: string}}
       responses: *writeResponses
@@ -124,6 +128,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
         - $ref: "#/components/parameters/Timeout"
@@ -148,6 +153,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/TimeToLive"
         - $ref: "#/components/parameters/TimeToLiveCondition"
         - $ref: "#/components/parameters/Timeout"
@@ -413,6 +419,13 @@ components:
       in: header
       description: The token of the user's previous response. Reads with it never go backwards, except at any.
       schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        A version 7 UUID, or UNIX_MILLIS:TEXT. For 60 s from that time, every repeat of the write gets
+        the first result. Another write with the same key gets 422, and every refusal is a 504.
+      schema: {type: string}
     IfMatch:
       name: If-Match
       in: header
@@ -554,6 +567,7 @@ components:
         status: {type: integer}
         code: {type: string}
         detail: {type: string}
+        refusal: {type: string, description: The code with which this attempt of a write with an Idempotency-Key was refused.}
         key: {type: string}
         version: {type: integer, format: int64}
         master_site: {type: string}

@@ -148,6 +148,9 @@ final class RecordRequests {
           RequestValidator.validateWrite(
               write.withSiteCount(selectedCount), service.getTopology().siteNames(), nowNanos);
       policy.checkWrite(request);
+      if (request.stamp() != null) {
+        request = request.withWriteId(policy.scopeWriteId(request.writeId()));
+      }
       if (authorizer != null
           && !admitOrRefuse(policy.getWriteMeter(), request.requestId(), nowNanos, target)) {
         return;
