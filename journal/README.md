@@ -99,6 +99,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 ## Feeds, backups and bulk files
 
 - [The change feed, and backups as stored feeds](change-feed.md)
+- [The change feed over HTTP, and into a pipe](http-feed.md)
+- [Thin SDKs for TypeScript and Python](sdks.md)
 - [Where a backup ends, and what it checks](backup-completeness.md)
 - [What a backup costs: checks, compression and parts](backup-cost.md)
 - [Exports that lose nothing and run nothing](export-completeness.md)

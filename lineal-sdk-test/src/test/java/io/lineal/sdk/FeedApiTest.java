@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -185,7 +186,8 @@ final class FeedApiTest {
       throws Exception {
     Path positionFile = directory.resolve("position");
     String[] command = {"watch", "--until-current", "--position-file", positionFile.toString()};
-    runCommand(command);
+    Files.writeString(
+        positionFile, readBatch(adminToken, "start=current", "").path("position").asText());
     List<String> keys = writeRecords("piped", 10, "x");
     runCommand(command);
 
@@ -231,25 +233,22 @@ final class FeedApiTest {
   private List<String> writeRecords(String prefix, int count, String value) {
     String body = formatJson(Map.of("a", value, "b", "public"));
     List<String> keys = IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
-    for (String key : keys) {
-      String idempotencyKey = System.currentTimeMillis() + ":test";
-      await()
-          .atMost(TIMEOUT)
-          .pollDelay(Duration.ZERO)
-          .pollInterval(Duration.ofMillis(1))
-          .pollInSameThread()
-          .until(
-              () ->
-                  sendRequest(
-                          adminToken,
-                          "PUT",
-                          "/v1/records/" + key + "?sites=2",
-                          body,
-                          "Idempotency-Key",
-                          idempotencyKey)
-                      .has("version"));
+    for (List<String> group : keys.stream().gather(Gatherers.windowFixed(4)).toList()) {
+      Workers.startWorkers(group.size(), index -> writeRecord(group.get(index), body))
+          .awaitResults();
     }
     return keys;
+  }
+
+  private JsonNode writeRecord(String key, String body) {
+    String[] header = {"Idempotency-Key", System.currentTimeMillis() + ":test"};
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInSameThread()
+        .until(
+            () -> sendRequest(adminToken, "PUT", "/v1/records/" + key + "?sites=2", body, header),
+            response -> response.has("version"));
   }
 
   private static List<String> listKeys(List<JsonNode> events, String prefix) {
