@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * One attempt of a write that has an {@link AliasChange}. It reads the record, claims the added
- * aliases for that version, and writes the record on the condition of that version (I2). That one
- * write commits the fields and the aliases, so a crash at any step leaves only unused entries.
+ * aliases for its base, and writes the record on the condition of that base (I2). That one write
+ * commits the fields and the aliases, so a crash at any step leaves only unused entries.
  */
 public final class AliasWrite {
   /** The tags from 1 to {@link Aliases#MAX_COUNT} each name an added alias that is taken. */
@@ -35,7 +35,9 @@ public final class AliasWrite {
   private final Claims claims;
 
   /** The record on which the latest step is based. */
-  private byte[] base = RecordFormat.createHeader(0, 0);
+  private byte[] baseRecord = RecordFormat.createHeader(0, 0);
+
+  private int restartCount;
 
   private AliasWrite(SiteRecords records, WriteRequest write) {
     this.records = records;
@@ -72,7 +74,7 @@ public final class AliasWrite {
 
   /** A stale {@code record} is safe to build on, but proves no failure. */
   private CompletableFuture<Outcome> applyTo(byte[] record, boolean isLatest) {
-    base = record;
+    baseRecord = record;
     List<String> aliases = computeAliases();
     boolean isConditionMet = write.isConditionMet(record) && !RecordFormat.isExpiredReply(record);
     if (!isLatest && (!isConditionMet || aliases.size() > Aliases.MAX_COUNT)) {
@@ -95,13 +97,13 @@ public final class AliasWrite {
                 switch (result.state()) {
                   case ACQUIRED -> commit(aliases);
                   case TAKEN -> isLatest ? rejectAsTaken(result.alias()) : confirmTaken(result);
-                  case STALE, BLOCKED -> applyToLatest();
+                  case STALE, BLOCKED -> restart();
                 });
   }
 
   private List<String> computeAliases() {
     return change.applyTo(
-        write.operation() == Operation.REPLACE ? List.of() : Aliases.listAliases(base));
+        write.operation() == Operation.REPLACE ? List.of() : Aliases.listAliases(baseRecord));
   }
 
   /** A failed condition takes precedence over a taken alias. */
@@ -157,27 +159,52 @@ public final class AliasWrite {
   }
 
   private CompletableFuture<Outcome> commit(List<String> aliases) {
-    FieldsBuilder builder = ReservedField.ALIAS_CHANGE.copyOtherFields(write.fields(), 0);
-    boolean changesList = !change.added().isEmpty() || !aliases.equals(Aliases.listAliases(base));
-    if (changesList && !aliases.isEmpty()) {
-      ReservedField.ALIASES.setLines(builder, aliases);
-    } else if (changesList && write.operation() == Operation.UPDATE) {
-      builder.remove(ReservedField.ALIASES.copyName());
-    }
     byte[] fields;
     try {
-      fields = builder.build();
+      fields = encodeFields(aliases);
     } catch (RecordTooLargeException _) {
       return reject(Outcome.of(Status.TOO_LARGE), TOO_LARGE_TAG);
     }
-    long version = RecordFormat.getVersion(base, 0);
-    long condition = write.isImport() ? WriteRequest.createImportCondition(version) : version;
-    return sendWrite(fields, condition, PROVISIONAL_TAG)
+    return sendWrite(fields, selectCondition(), PROVISIONAL_TAG)
         .thenCompose(
             outcome ->
                 hasFailedOwnCondition(outcome)
-                    ? applyToLatest()
+                    ? restart()
                     : completedFuture(decodeResult(outcome)));
+  }
+
+  private byte[] encodeFields(List<String> aliases) {
+    FieldsBuilder fields = ReservedField.ALIAS_CHANGE.copyOtherFields(write.fields(), 0);
+    if (change.added().isEmpty() && aliases.equals(Aliases.listAliases(baseRecord))) {
+      return fields.build();
+    }
+    if (!aliases.isEmpty()) {
+      return steps.encodeList(fields, aliases);
+    }
+    return write.operation() == Operation.UPDATE
+        ? fields.remove(ReservedField.ALIASES.copyName()).build()
+        : fields.build();
+  }
+
+  /** Returns a condition that implies both the caller's and the base. */
+  private long selectCondition() {
+    if (write.isImport()) {
+      return WriteRequest.createImportCondition(RecordFormat.getVersion(baseRecord, 0));
+    }
+    return write.condition() >= 0 ? write.condition() : Aliases.getBase(baseRecord);
+  }
+
+  /** Without a list, any other write changes the base, so a busy record first gets one. */
+  private CompletableFuture<Outcome> restart() {
+    boolean needsList =
+        ++restartCount > 1
+            && RecordFormat.isPresent(baseRecord, 0)
+            && !Aliases.hasList(baseRecord)
+            && (write.condition() == WriteRequest.UNCONDITIONAL
+                || write.condition() == WriteRequest.IF_PRESENT);
+    return needsList
+        ? steps.addEmptyList(write.key()).thenCompose(_ -> applyToLatest())
+        : applyToLatest();
   }
 
   private CompletableFuture<Outcome> sendWrite(byte[] fields, long condition, int tag) {
@@ -202,12 +229,13 @@ public final class AliasWrite {
     if (outcome.status() == Status.UNKNOWN) {
       return completedFuture(null);
     }
-    if (outcome.status() != Status.OK || outcome.getVersion() <= RecordFormat.getVersion(base, 0)) {
+    if (outcome.status() != Status.OK
+        || outcome.getVersion() <= RecordFormat.getVersion(baseRecord, 0)) {
       return claims.releaseAll();
     }
     List<String> aliases = computeAliases();
     return Claims.joinAll(
-        Aliases.listAliases(base).stream()
+        Aliases.listAliases(baseRecord).stream()
             .filter(alias -> !aliases.contains(alias))
             .map(alias -> AliasCollector.collectEntry(records, alias))
             .toList());

@@ -34,7 +34,7 @@ final class Claims {
     ACQUIRED,
     /** The write of another key has a pending claim. */
     BLOCKED,
-    /** The record is no longer at the version for which the claims are. */
+    /** The record no longer has the base for which the claims are. */
     STALE,
     /** Another record has the alias. */
     TAKEN
@@ -50,11 +50,11 @@ final class Claims {
   }
 
   /**
-   * Claims the sorted {@code aliases} for a write that is conditional on the version of {@code
-   * base}. The result is never {@code BLOCKED}.
+   * Claims the sorted {@code aliases} for a write that is conditional on the base of {@code
+   * baseRecord}. The result is never {@code BLOCKED}.
    */
-  CompletableFuture<Result> acquireAll(List<String> aliases, byte[] base) {
-    return acquireInOrder(aliases, base, aliases.size(), MIN_POLL_NANOS);
+  CompletableFuture<Result> acquireAll(List<String> aliases, byte[] baseRecord) {
+    return acquireInOrder(aliases, baseRecord, aliases.size(), MIN_POLL_NANOS);
   }
 
   /**
@@ -62,12 +62,12 @@ final class Claims {
    * a later one, so that no two writes wait for each other.
    */
   private CompletableFuture<Result> acquireInOrder(
-      List<String> aliases, byte[] base, int count, long pollNanos) {
+      List<String> aliases, byte[] baseRecord, int count, long pollNanos) {
     if (aliases.isEmpty()) {
       return completedFuture(new Result(State.ACQUIRED, ""));
     }
     List<CompletableFuture<State>> attempts =
-        aliases.stream().limit(count).map(alias -> acquire(alias, base)).toList();
+        aliases.stream().limit(count).map(alias -> acquire(alias, baseRecord)).toList();
     return joinAll(attempts)
         .thenCompose(
             _ -> {
@@ -77,73 +77,77 @@ final class Claims {
                   aliases.subList(
                       worst == State.ACQUIRED ? count : states.indexOf(worst), aliases.size());
               return switch (worst) {
-                case ACQUIRED -> acquireInOrder(rest, base, rest.size(), MIN_POLL_NANOS);
+                case ACQUIRED -> acquireInOrder(rest, baseRecord, rest.size(), MIN_POLL_NANOS);
                 case BLOCKED ->
                     release(steps, Set.copyOf(rest))
                         .thenCompose(_ -> steps.sleep(pollNanos))
                         .thenCompose(
                             _ ->
                                 acquireInOrder(
-                                    rest, base, 1, Math.min(2 * pollNanos, MAX_POLL_NANOS)));
+                                    rest, baseRecord, 1, Math.min(2 * pollNanos, MAX_POLL_NANOS)));
                 case STALE, TAKEN -> completedFuture(new Result(worst, rest.getFirst()));
               };
             });
   }
 
   /** A new alias usually has no entry, so the first step is the write. */
-  private CompletableFuture<State> acquire(String alias, byte[] base) {
-    return Aliases.listAliases(base).contains(alias) || claimedAliases.contains(alias)
-        ? inspectAndAcquire(alias, base)
-        : writeClaim(alias, base, createEntry(base), WriteRequest.IF_ABSENT);
+  private CompletableFuture<State> acquire(String alias, byte[] baseRecord) {
+    return Aliases.listAliases(baseRecord).contains(alias) || claimedAliases.contains(alias)
+        ? inspectAndAcquire(alias, baseRecord)
+        : writeClaim(alias, baseRecord, createEntry(baseRecord), WriteRequest.IF_ABSENT);
   }
 
-  private CompletableFuture<State> inspectAndAcquire(String alias, byte[] base) {
-    return steps.inspectEntry(alias).thenCompose(state -> acquireFrom(alias, base, state));
+  private CompletableFuture<State> inspectAndAcquire(String alias, byte[] baseRecord) {
+    return steps.inspectEntry(alias).thenCompose(state -> acquireFrom(alias, baseRecord, state));
   }
 
   private CompletableFuture<State> acquireFrom(
-      String alias, byte[] base, @Nullable EntryState state) {
+      String alias, byte[] baseRecord, @Nullable EntryState state) {
     if (state == null) {
-      return writeClaim(alias, base, createEntry(base), WriteRequest.IF_ABSENT);
+      return writeClaim(alias, baseRecord, createEntry(baseRecord), WriteRequest.IF_ABSENT);
     }
     AliasEntry entry = state.entry();
     boolean isOwn = entry.owner().equals(key);
-    if (isOwn && getVersion(state.ownerRecord()) != getVersion(base)) {
+    if (isOwn && Aliases.getBase(state.ownerRecord()) != Aliases.getBase(baseRecord)) {
       return completedFuture(State.STALE);
     }
     if (state.isHeld()) {
       return completedFuture(isOwn ? State.ACQUIRED : State.TAKEN);
     }
     if (!state.isPending()) {
-      return writeClaim(alias, base, createEntry(base), state.version());
+      return writeClaim(alias, baseRecord, createEntry(baseRecord), state.version());
     }
     if (isOwn && entry.claimIds().contains(claimId)) {
       return completedFuture(State.ACQUIRED);
     }
     if (isOwn && entry.claimIds().size() < MAX_CLAIMS_PER_ENTRY) {
       return writeClaim(
-          alias, base, entry.withClaim(claimId, steps.computeDeadlineMillis()), state.version());
+          alias,
+          baseRecord,
+          entry.withClaim(claimId, steps.computeDeadlineMillis()),
+          state.version());
     }
     return steps.isOverdue(entry)
-        ? steps.fenceOwner(state).thenCompose(_ -> inspectAndAcquire(alias, base))
+        ? steps.fenceOwner(state).thenCompose(_ -> inspectAndAcquire(alias, baseRecord))
         : completedFuture(State.BLOCKED);
   }
 
   private CompletableFuture<State> writeClaim(
-      String alias, byte[] base, AliasEntry entry, long condition) {
+      String alias, byte[] baseRecord, AliasEntry entry, long condition) {
     // An entry that is restored for a listed alias is in use at once, and so is never released.
-    if (!Aliases.listAliases(base).contains(alias)) {
+    if (!Aliases.listAliases(baseRecord).contains(alias)) {
       claimedAliases.add(alias);
     }
     return steps
         .writeEntry(alias, entry, condition)
         .thenCompose(
             isWritten ->
-                isWritten ? completedFuture(State.ACQUIRED) : inspectAndAcquire(alias, base));
+                isWritten ? completedFuture(State.ACQUIRED) : inspectAndAcquire(alias, baseRecord));
   }
 
-  private AliasEntry createEntry(byte[] base) {
-    return new AliasEntry(key, getVersion(base), steps.computeDeadlineMillis(), List.of(claimId));
+  private AliasEntry createEntry(byte[] baseRecord) {
+    return new AliasEntry(
+        key, Aliases.getBase(baseRecord), steps.computeDeadlineMillis(), List.of(claimId));
   }
 
   /**
@@ -171,7 +175,8 @@ final class Claims {
               AliasEntry entry = AliasEntry.parse(record);
               return entry == null || !entry.claimIds().contains(claimId)
                   ? completedFuture(true)
-                  : releaseSteps.writeEntry(alias, entry.withoutClaim(claimId), getVersion(record));
+                  : releaseSteps.writeEntry(
+                      alias, entry.withoutClaim(claimId), RecordFormat.getVersion(record, 0));
             })
         .thenCompose(
             isReleased ->
@@ -182,9 +187,5 @@ final class Claims {
 
   static CompletableFuture<?> joinAll(List<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-  }
-
-  private static long getVersion(byte[] record) {
-    return RecordFormat.getVersion(record, 0);
   }
 }

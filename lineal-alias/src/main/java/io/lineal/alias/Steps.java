@@ -18,6 +18,7 @@ import io.lineal.protocol.alias.AliasEntry;
 import io.lineal.protocol.alias.Aliases;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
 
     /** I3: returns true if a write that relies on the entry can still add the alias. */
     boolean isPending() {
-      return !isHeld() && RecordFormat.getVersion(ownerRecord, 0) == entry.baseVersion();
+      return !isHeld() && Aliases.getBase(ownerRecord) == entry.base();
     }
   }
 
@@ -113,11 +114,15 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
   }
 
   /**
-   * I4: raises the version of a pending entry's owner, so that no write can meet its condition. An
+   * I4: changes the base of a pending entry's owner, so that no write can meet its condition. An
    * absent owner becomes a record that has already expired, which no read shows.
    */
   CompletableFuture<Boolean> fenceOwner(EntryState state) {
     byte[] record = state.ownerRecord();
+    if (Aliases.hasList(record)) {
+      byte[] list = encodeList(new FieldsBuilder(), Aliases.listAliases(record));
+      return write(state.entry().owner(), Operation.UPDATE, list, state.entry().base());
+    }
     boolean isPresent = RecordFormat.isPresent(record, 0);
     int fieldsEnd =
         record.length - (RecordFormat.hasExpiry(record, 0) ? RecordFormat.EXPIRY_BYTES : 0);
@@ -125,8 +130,20 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
         state.entry().owner(),
         Operation.REPLACE,
         isPresent ? Arrays.copyOfRange(record, RecordFormat.HEADER_BYTES, fieldsEnd) : NO_FIELDS,
-        state.entry().baseVersion(),
+        state.entry().base(),
         isPresent ? ExpiryChange.KEEP : ALREADY_EXPIRED);
+  }
+
+  /** Returns {@code fields} with a list of {@code aliases} that has a new revision. */
+  byte[] encodeList(FieldsBuilder fields, List<String> aliases) {
+    return Aliases.setList(fields, WriteRequest.createRevision(records.generateId()), aliases)
+        .build();
+  }
+
+  /** I2: gives a present record an empty list unless it has one, so that its base is stable. */
+  CompletableFuture<Boolean> addEmptyList(Key key) {
+    byte[] list = encodeList(new FieldsBuilder(), List.of());
+    return write(key, Operation.SET_IF_ABSENT, list, WriteRequest.IF_PRESENT);
   }
 
   /** Waits for {@code durationNanos}, or fails at once if that would reach the deadline. */
@@ -158,7 +175,8 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
                 expiry))
         .thenApply(
             outcome -> {
-              if (outcome.status() == Status.CONDITION_FAILED) {
+              if (outcome.status() == Status.CONDITION_FAILED
+                  || outcome.status() == Status.UNCHANGED) {
                 return false;
               }
               requireOk(outcome);

@@ -63,7 +63,7 @@ public record ChangeEvent(ChangePage.Entry entry) {
    * not changed them.
    */
   public @Nullable List<String> getAliases() {
-    return getType() == Type.UPDATE && !Aliases.hasAliases(entry.record())
+    return getType() == Type.UPDATE && !Aliases.hasList(entry.record())
         ? null
         : Aliases.listAliases(entry.record());
   }

@@ -105,7 +105,7 @@ public final class VersionedRecord {
     }
     FieldCursor field = new FieldCursor(getEncoding(), RecordFormat.HEADER_BYTES);
     // The list is the first field, unless another name is empty or starts with a zero byte.
-    if (!Aliases.hasAliases(getEncoding()) || (field.next() && ReservedField.ALIASES.isAt(field))) {
+    if (!Aliases.hasList(getEncoding()) || (field.next() && ReservedField.ALIASES.isAt(field))) {
       return field;
     }
     return new FieldCursor(encodeFields(), 0);
@@ -157,8 +157,8 @@ public final class VersionedRecord {
       byte[] value = getBytes(name);
       if (value != null) {
         builder.set(name, value);
-      } else if (ReservedField.ALIASES.hasName(name) && Aliases.hasAliases(getEncoding())) {
-        ReservedField.ALIASES.setLines(builder, getAliases());
+      } else if (ReservedField.ALIASES.hasName(name) && Aliases.hasList(getEncoding())) {
+        Aliases.setList(builder, Aliases.getBase(getEncoding()), getAliases());
       }
     }
     byte[] selection = RecordFormat.withOnlyFields(getEncoding(), builder.build());

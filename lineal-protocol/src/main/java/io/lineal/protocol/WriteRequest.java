@@ -59,6 +59,9 @@ public record WriteRequest(
   /** The conditions below this one are those of {@link #createImportCondition}. */
   private static final long IMPORT_CONDITION_BASE = -256;
 
+  /** The conditions below this one are the results of {@link #createRevision}. */
+  private static final long MIN_IMPORT_CONDITION = Long.MIN_VALUE / 2;
+
   /** The only field of a Redis string. */
   public static final String STRING_FIELD_NAME = "_string";
 
@@ -135,6 +138,18 @@ public record WriteRequest(
     return version == 0 ? IF_NEW_IMPORT : IMPORT_CONDITION_BASE - version;
   }
 
+  /**
+   * I2: returns a revision for a record's list of aliases. It is also the condition that the list
+   * has that revision, which the header of any present record meets.
+   */
+  public static long createRevision(long randomBits) {
+    return Long.MIN_VALUE + (randomBits >>> 2);
+  }
+
+  public boolean hasRevisionCondition() {
+    return condition < MIN_IMPORT_CONDITION;
+  }
+
   /** Evaluates the condition, except for what it requires of the fields. */
   public boolean isConditionMet(byte[] header) {
     return isConditionMet(RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0))
@@ -150,6 +165,7 @@ public record WriteRequest(
         || condition == IF_RESTORING_CHANGES
         || condition == IF_NO_OTHER_FIELD
         || condition == IF_TYPE_KEPT
+        || (hasRevisionCondition() && present)
         || (condition == IF_NEW_OR_IMPORTED && version == 0)
         || condition == createImportCondition(version);
   }
@@ -165,16 +181,17 @@ public record WriteRequest(
   public boolean isImport() {
     return condition == IF_NEW_IMPORT
         || condition == IF_NEW_OR_IMPORTED
-        || condition < IMPORT_CONDITION_BASE;
+        || (condition < IMPORT_CONDITION_BASE && !hasRevisionCondition());
   }
 
   /**
-   * T3: returns true if no attempt of this write can commit once the record has {@code header}. A
-   * purge can take a tombstone back to version 0 at any moment.
+   * T3: returns true if no attempt of this write can commit once its condition has failed at {@code
+   * header}. A purge can take a tombstone back to version 0 at any moment.
    */
   public boolean isObsoleteAt(byte[] header) {
-    return condition < RecordFormat.getVersion(header, 0)
-        && (condition > 0 || (condition == 0 && RecordFormat.isPresent(header, 0)));
+    return hasRevisionCondition()
+        || (condition < RecordFormat.getVersion(header, 0)
+            && (condition > 0 || (condition == 0 && RecordFormat.isPresent(header, 0))));
   }
 
   /** T7: returns true if {@code status} is the answer to every attempt of this write. */
@@ -235,7 +252,8 @@ public record WriteRequest(
    */
   public void validate(int clusterSiteCount) {
     long minCondition = operation == Operation.INCREMENT ? IF_NO_OTHER_FIELD : IF_NEW_OR_IMPORTED;
-    if (!isImport() && (condition != IF_TYPE_KEPT || !operation.isPartial())) {
+    if (condition >= IMPORT_CONDITION_BASE
+        && (condition != IF_TYPE_KEPT || !operation.isPartial())) {
       checkRange("condition", condition, minCondition, Long.MAX_VALUE);
     }
     checkRange("siteCount", siteCount, 0, clusterSiteCount);

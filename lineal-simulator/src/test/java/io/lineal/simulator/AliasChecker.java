@@ -62,7 +62,7 @@ final class AliasChecker {
   /** Decodes the list without the product's code. */
   static List<String> listAliases(Version version) {
     String text = version.fields().get("\0lineal:aliases");
-    return text == null ? List.of() : List.of(text.split("\n", -1));
+    return text == null ? List.of() : text.lines().skip(1).toList();
   }
 
   Optional<Key> findOwner(String alias) {

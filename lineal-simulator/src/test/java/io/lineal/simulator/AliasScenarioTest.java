@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.alias.Outcome;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.List;
@@ -83,6 +84,25 @@ class AliasScenarioTest extends ScriptedScenario {
       workload.deleteAllRecords();
     }
     assertThat(workload.resultCounts.get("fence")).isZero();
+  }
+
+  /** The record's master writes it 100 times a second, and the alias's writer is elsewhere. */
+  @Test
+  void busyRecordGetsAndChangesAliases() {
+    for (int index = 0; index < 1000; index++) {
+      environment.loop.schedule(
+          index * SECOND / 100,
+          () -> {
+            var _ = workload.writePlain(0, FIRST, Operation.UPDATE);
+          });
+    }
+    environment.loop.runFor(SECOND);
+
+    assertThat(runWrite(2, workload.createClaim(FIRST, OLD_ALIASES, List.of())).status())
+        .isEqualTo(Status.OK);
+    assertThat(runWrite(1, workload.createClaim(FIRST, NEW_ALIASES, OLD_ALIASES)).status())
+        .isEqualTo(Status.OK);
+    assertThat(cluster.timelines.getLatest(FIRST).number()).isLessThan(900);
   }
 
   /** Returns false if the write and its cleanup need fewer requests than {@code requestLimit}. */

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The alias protocol on real replicas, under the faults of {@link Simulation}. */
 class AliasSimulationTest {
@@ -52,17 +52,22 @@ class AliasSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
-  void checkerFindsPlantedBug(PlantedBug bug) {
-    assertThat(LongStream.range(0, 100).anyMatch(seed -> losesAlias(seed, bug))).isTrue();
+  @CsvSource({
+    "UNCONDITIONAL_COMMIT, alias lost",
+    "UNCONDITIONAL_ENTRY_WRITE, alias lost",
+    "STALE_READS, wrong lookup"
+  })
+  void checkerFindsPlantedBug(PlantedBug bug, String property) {
+    assertThat(LongStream.range(0, 100).anyMatch(seed -> violatesProperty(seed, bug, property)))
+        .isTrue();
   }
 
-  private boolean losesAlias(long seed, PlantedBug bug) {
+  private boolean violatesProperty(long seed, PlantedBug bug, String property) {
     try {
       runSeed(seed, bug);
       return false;
     } catch (Violation violation) {
-      return violation.getProperty().equals("alias lost");
+      return violation.getProperty().equals(property);
     }
   }
 

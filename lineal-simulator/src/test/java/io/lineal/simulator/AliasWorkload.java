@@ -12,6 +12,7 @@ import io.lineal.alias.SiteRecords;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -22,6 +23,7 @@ import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.alias.AliasChange;
 import io.lineal.protocol.alias.AliasLookup;
 import io.lineal.protocol.alias.Aliases;
+import io.lineal.protocol.alias.ReservedField;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -295,10 +297,15 @@ final class AliasWorkload {
       public CompletableFuture<Outcome> write(WriteRequest write) {
         boolean isRecord = KEYS.contains(write.key());
         boolean isFence =
-            isRecord && (write.expiry().millis() == 1 || write.expiry().equals(ExpiryChange.KEEP));
+            isRecord
+                && (write.expiry().millis() == 1
+                    || write.expiry().equals(ExpiryChange.KEEP)
+                    || (write.operation() == Operation.UPDATE
+                        && FieldsFormat.getCount(write.fields(), 0) == 1
+                        && ReservedField.ALIASES.isIn(write.fields(), 0)));
         resultCounts.merge("fence", isFence ? 1 : 0, Integer::sum);
         boolean dropsCondition =
-            write.condition() >= 0
+            (write.condition() >= 0 || write.hasRevisionCondition())
                 && write.condition() < Long.MAX_VALUE
                 && !isFence
                 && bug

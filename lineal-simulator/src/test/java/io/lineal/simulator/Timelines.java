@@ -393,7 +393,8 @@ final class Timelines {
     Write write = writesById.get(mutation.getWriteId());
     return write == null
         ? null
-        : write.selectVariant(previous.released ? Version.NEVER_EXISTED : previous.version);
+        : write.selectVariant(
+            previous.released ? Version.NEVER_EXISTED : previous.version, mutation);
   }
 
   private Commit createCommit(Change mutation, Commit previous, @Nullable Write write) {

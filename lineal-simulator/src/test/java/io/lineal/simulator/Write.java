@@ -1,7 +1,12 @@
 package io.lineal.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lineal.core.format.Change;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.alias.ReservedField;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +34,34 @@ final class Write {
     this.request = request;
   }
 
-  /** Returns the request with this ID whose condition {@code previous} meets, or else this one. */
-  Write selectVariant(Version previous) {
+  /** Returns the request with this ID that can have made {@code mutation}, or else this one. */
+  Write selectVariant(Version previous, Change mutation) {
     for (Write variant = this; variant != null; variant = variant.earlierVariant) {
       if (variant.openAttemptCount > 0
           && !variant.isCommitted()
-          && variant.request.isConditionMet(previous.number(), previous.isPresent())) {
+          && variant.isConditionMet(previous)
+          && variant.hasRevisionOf(mutation)) {
         return variant;
       }
     }
     return this;
+  }
+
+  /** Each attempt draws its own revision for a list of aliases. */
+  private boolean hasRevisionOf(Change mutation) {
+    List<String> lines = ReservedField.ALIASES.readLines(request.fields(), 0);
+    return lines == null
+        || lines.isEmpty()
+        || new String(mutation.bytes(), ISO_8859_1).contains(lines.getFirst());
+  }
+
+  private boolean isConditionMet(Version previous) {
+    return request.hasRevisionCondition()
+        ? previous
+            .fields()
+            .getOrDefault("\0lineal:aliases", "")
+            .startsWith(request.condition() + "")
+        : request.isConditionMet(previous.number(), previous.isPresent());
   }
 
   boolean isCommitted() {

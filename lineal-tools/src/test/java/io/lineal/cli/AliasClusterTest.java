@@ -150,7 +150,7 @@ final class AliasClusterTest {
     assertThat(sendHttp("PATCH /v1/records/http?remove_alias=h/2", "{}"))
         .startsWith("HTTP/1.1 200");
     assertThat(sendHttp("GET /v1/aliases/h/2", "")).startsWith("HTTP/1.1 404");
-    for (String alias : List.of("", "%0A", "%FF", "a&remove_alias=a")) {
+    for (String alias : List.of("", "%0A", "%FF", "a+b", "a&remove_alias=a")) {
       assertThat(sendHttp("PATCH /v1/records/http?alias=" + alias, "{}"))
           .startsWith("HTTP/1.1 400");
     }
@@ -170,6 +170,10 @@ final class AliasClusterTest {
         .contains("*4 $5 redis :3 *4 $1 a $1 1 $1 b $1 2 *1 $2 r1");
     assertThat(sendRedis("RECORD.FIND r2 ANY", "RECORD.SET redis2 ALIAS r1 FIELDS a 1"))
         .containsSequence("$-1", "-ALIASTAKEN r1");
+    assertThat(
+            sendRedis(
+                "SET text 1", "RECORD.SET text ALIAS r3 FIELDS", "INCR text", "HSET text a 1"))
+        .endsWith(":2", ":2", "-WRONGTYPE the key holds a string; expected a hash");
   }
 
   @Test

@@ -47,6 +47,12 @@ public enum Scenario {
   EXPIRY(
       "Lets records expire during failovers, a cut and a restart of all nodes (one round)",
       ExpiryScenario::runRound),
+  ALIASES(
+      "Claims, moves and reads aliases during failovers, a cut and a restart of all nodes (one round)",
+      AliasScenario::failNodes),
+  ALIAS_TAKEOVER(
+      "Takes a site over during claims of aliases; verify must repair the lost ones (one round)",
+      AliasScenario::takeOverSite),
   PURGE_RECREATE(
       "Creates keys again during their purge, through failovers and restarts (one round)",
       PurgeScenario::failNodes),
@@ -289,6 +295,7 @@ public enum Scenario {
           SITE_ADD_REMOVE,
           SITE_REPLACE,
           EXPIRY,
+          ALIASES,
           UPGRADE,
           INTERRUPTED_UPGRADE,
           PREFIX_INSERTS ->
@@ -305,6 +312,7 @@ public enum Scenario {
           INTERRUPTED_TAKEOVER,
           DRAINING_TAKEOVER,
           LAGGING_TAKEOVER,
+          ALIAS_TAKEOVER,
           FEED_TAKEOVER ->
           true;
       default -> false;

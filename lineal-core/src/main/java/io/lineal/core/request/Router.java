@@ -325,6 +325,7 @@ public final class Router {
         || write.operation().readsField()
         || write.operation() == Operation.UPDATE_OR_DELETE
         || write.condition() == WriteRequest.IF_NEW_OR_IMPORTED // An outline lacks the mark.
+        || write.hasRevisionCondition()
         || !write.expiry().isDefault()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
         || write.siteCount() > 1

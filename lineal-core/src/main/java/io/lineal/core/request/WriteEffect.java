@@ -13,6 +13,7 @@ import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.alias.Aliases;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     return write.operation() == Operation.UPDATE
         && write.expiry().isDefault()
         && write.condition() != WriteRequest.IF_RESTORING_CHANGES
+        && !write.hasRevisionCondition()
         && RecordFormat.isPresent(header, 0)
         && !RecordFormat.hasExpiry(header, 0);
   }
@@ -122,6 +124,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     boolean keepsFields = write.operation().isPartial() || write.operation() == Operation.MOVE;
     return RecordFormat.hasExpiry(header, 0)
         || write.condition() == WriteRequest.IF_RESTORING_CHANGES
+        || write.hasRevisionCondition()
         || (keepsFields && write.isConditionMet(header));
   }
 
@@ -154,24 +157,28 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   private static boolean failsCondition(WriteRequest write, byte[] previous) {
     return !write.isConditionMet(previous)
+        || (write.hasRevisionCondition() && write.condition() != Aliases.getBase(previous))
         || (write.condition() == WriteRequest.IF_TYPE_KEPT && extendsString(write, previous));
   }
 
   private static boolean extendsString(WriteRequest write, byte[] record) {
-    return RecordFormat.isPresent(record, 0)
-        && hasOnlyStringField(record, HEADER_BYTES)
-        && !hasOnlyStringField(write.fields(), 0);
+    return Aliases.countUserFields(record) == 1
+        && hasStringField(record, HEADER_BYTES)
+        && !(FieldsFormat.getCount(write.fields(), 0) == 1 && hasStringField(write.fields(), 0));
   }
 
-  private static boolean hasOnlyStringField(byte[] bytes, int offset) {
-    return FieldsFormat.getCount(bytes, offset) == 1
-        && Arrays.equals(FieldCursor.atOnlyField(bytes, offset).copyName(), STRING_FIELD_NAME);
+  private static boolean hasStringField(byte[] bytes, int offset) {
+    for (FieldCursor field = new FieldCursor(bytes, offset); field.next(); ) {
+      if (field.compareName(STRING_FIELD_NAME, 0, STRING_FIELD_NAME.length) == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasOtherField(byte[] record, WriteRequest write) {
     int namedCount = findField(record, FieldCursor.atOnlyField(write.fields(), 0)) == null ? 0 : 1;
-    return RecordFormat.isPresent(record, 0)
-        && FieldsFormat.getCount(record, HEADER_BYTES) > namedCount;
+    return Aliases.countUserFields(record) > namedCount;
   }
 
   /** The effect is that of an update to the sum, which is all that other replicas see. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The query parameters of a request. Each character of a value stands for one byte. */
 record Parameters(Map<String, List<String>> values, String rawQuery) {
   private static final Pattern ENCODED_COMMA = Pattern.compile("(^|&)fields=[^&]*%2[cC]");
+  private static final Pattern PLUS_IN_ALIAS = Pattern.compile("(^|&)(remove_)?alias=[^&+]*\\+");
 
   static final List<String> READ_NAMES =
       List.of("consistency", "min_version", "fields", "timeout_ms", "encoding", "name_encoding");
@@ -42,9 +43,13 @@ record Parameters(Map<String, List<String>> values, String rawQuery) {
     return occurrences == null ? null : occurrences.getFirst();
   }
 
-  /** Returns the values of a repeatable parameter, as UTF-8. */
-  List<String> getTexts(String name) {
+  /** Returns the values of a repeatable parameter that names aliases. */
+  List<String> getAliases(String name) {
     List<String> occurrences = values.get(name);
+    // A form encoder means a space by it, and a typed e-mail address a plus sign.
+    if (occurrences != null && PLUS_IN_ALIAS.matcher(rawQuery).find()) {
+      throw createProblem("an alias has an ambiguous '+'; expected %2B, or %20 for a space");
+    }
     return occurrences == null
         ? List.of()
         : occurrences.stream().map(Parameters::decodeUtf8).toList();

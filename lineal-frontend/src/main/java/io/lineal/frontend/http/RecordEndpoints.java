@@ -201,8 +201,8 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     Write write =
         Conditions.parse(request.message().head().headers())
             .applyTo(change)
-            .withAliases(parameters.getTexts("alias"))
-            .withoutAliases(parameters.getTexts("remove_alias"))
+            .withAliases(parameters.getAliases("alias"))
+            .withoutAliases(parameters.getAliases("remove_alias"))
             .withExpiry(parameters.getExpiryChange())
             .withTimeout(parameters.getTimeout());
     if (parameters.getText("sites") != null) {

@@ -7,8 +7,6 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.FieldCursor;
-import io.lineal.protocol.FieldsFormat;
-import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.alias.Aliases;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,10 +133,7 @@ record ReadCommands(RecordService records) {
   }
 
   static int countFields(VersionedRecord record) {
-    return record.isPresent()
-        ? FieldsFormat.getCount(record.getEncoding(), RecordFormat.HEADER_BYTES)
-            - (Aliases.hasAliases(record.getEncoding()) ? 1 : 0)
-        : 0;
+    return Aliases.countUserFields(record.getEncoding());
   }
 
   private static Reply getValue(VersionedRecord record, byte[] name) {

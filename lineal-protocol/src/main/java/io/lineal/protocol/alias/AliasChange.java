@@ -81,7 +81,9 @@ public record AliasChange(List<String> added, List<String> removed) {
   public static void checkWrite(WriteRequest write) {
     checkOperation(write.operation());
     parse(write.fields());
-    if (write.isRestore() || write.condition() == WriteRequest.IF_TYPE_KEPT) {
+    if (write.isRestore()
+        || write.hasRevisionCondition()
+        || write.condition() == WriteRequest.IF_TYPE_KEPT) {
       throw new IllegalArgumentException(
           "a write with the condition " + write.condition() + " cannot change aliases");
     }

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * I1: the record that decides which key may have an alias. Its one field has the other components
  * as decimal numbers with spaces between them, a line feed, and the owner's key.
  *
- * @param baseVersion I2: the owner's version on which the claiming writes are conditional
+ * @param base I2: the owner's {@link Aliases#getBase}, on which the claiming writes are conditional
  * @param deadlineMillis I4: the time since 1970 until which other writes wait for them
  * @param claimIds I5: one number for each attempt that relies on the entry
  */
-public record AliasEntry(Key owner, long baseVersion, long deadlineMillis, List<Long> claimIds) {
+public record AliasEntry(Key owner, long base, long deadlineMillis, List<Long> claimIds) {
   /**
    * Returns the entry in the {@link RecordFormat} encoding {@code record}, or null if it is none.
    */
@@ -37,18 +37,22 @@ public record AliasEntry(Key owner, long baseVersion, long deadlineMillis, List<
     while (length < value.length && value[length] != '\n') {
       length++;
     }
-    List<Long> numbers =
-        Stream.of(new String(value, 0, length, UTF_8).split(" ", -1)).map(Long::valueOf).toList();
-    return new AliasEntry(
-        Key.wrap(Arrays.copyOfRange(value, length + 1, value.length)),
-        numbers.get(0),
-        numbers.get(1),
-        numbers.subList(2, numbers.size()));
+    try {
+      List<Long> numbers =
+          Stream.of(new String(value, 0, length, UTF_8).split(" ", -1)).map(Long::valueOf).toList();
+      return new AliasEntry(
+          Key.wrap(Arrays.copyOfRange(value, length + 1, value.length)),
+          numbers.get(0),
+          numbers.get(1),
+          numbers.subList(2, numbers.size()));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException forged) {
+      return null;
+    }
   }
 
   public byte[] encodeFields() {
     byte[] numbers =
-        Stream.concat(Stream.of(baseVersion, deadlineMillis), claimIds.stream())
+        Stream.concat(Stream.of(base, deadlineMillis), claimIds.stream())
             .map(String::valueOf)
             .collect(Collectors.joining(" ", "", "\n"))
             .getBytes(UTF_8);
@@ -61,13 +65,13 @@ public record AliasEntry(Key owner, long baseVersion, long deadlineMillis, List<
   public AliasEntry withClaim(long claimId, long claimDeadlineMillis) {
     return new AliasEntry(
         owner,
-        baseVersion,
+        base,
         Math.max(deadlineMillis, claimDeadlineMillis),
         Stream.concat(claimIds.stream(), Stream.of(claimId)).toList());
   }
 
   public AliasEntry withoutClaim(long claimId) {
     return new AliasEntry(
-        owner, baseVersion, deadlineMillis, claimIds.stream().filter(id -> id != claimId).toList());
+        owner, base, deadlineMillis, claimIds.stream().filter(id -> id != claimId).toList());
   }
 }

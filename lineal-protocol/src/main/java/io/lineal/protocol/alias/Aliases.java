@@ -2,7 +2,10 @@ package io.lineal.protocol.alias;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -10,6 +13,7 @@ import io.lineal.protocol.Utf8;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The syntax of an alias, the key of its {@link AliasEntry}, and a record's list of them (I1). */
 public final class Aliases {
@@ -76,31 +80,62 @@ public final class Aliases {
     }
   }
 
-  /** Returns true if the {@link RecordFormat} encoding {@code record} lists an alias. */
-  public static boolean hasAliases(byte[] record) {
+  /**
+   * Returns true if the {@link RecordFormat} encoding {@code record} has a list, even an empty one.
+   */
+  public static boolean hasList(byte[] record) {
     return RecordFormat.isPresent(record, 0)
         && ReservedField.ALIASES.isIn(record, RecordFormat.HEADER_BYTES);
   }
 
   /** Returns the aliases that {@code record} lists, sorted. */
   public static List<String> listAliases(byte[] record) {
-    List<String> aliases =
+    List<String> lines = readLines(record);
+    return lines.isEmpty() ? lines : lines.subList(1, lines.size());
+  }
+
+  /**
+   * I2: returns a write condition that holds while the aliases of {@code record} are unchanged, and
+   * never again: the revision of its list or, if it has none, its version.
+   */
+  public static long getBase(byte[] record) {
+    List<String> lines = readLines(record);
+    byte[] revision = lines.isEmpty() ? Bytes.EMPTY : lines.get(0).getBytes(UTF_8);
+    return Counters.parseValue(revision, 0, revision.length)
+        .orElse(RecordFormat.getVersion(record, 0));
+  }
+
+  private static List<String> readLines(byte[] record) {
+    List<String> lines =
         RecordFormat.isPresent(record, 0)
             ? ReservedField.ALIASES.readLines(record, RecordFormat.HEADER_BYTES)
             : null;
-    return aliases == null ? List.of() : aliases;
+    return lines == null ? List.of() : lines;
+  }
+
+  /** Sets the list in {@code fields}, and returns them. */
+  public static FieldsBuilder setList(FieldsBuilder fields, long revision, List<String> aliases) {
+    return ReservedField.ALIASES.setLines(
+        fields, Stream.concat(Stream.of(Long.toString(revision)), aliases.stream()).toList());
   }
 
   /** Returns {@code record}, or a delta, with only the aliases that match {@code filter}. */
   public static byte[] selectAliases(byte[] record, Predicate<String> filter) {
-    if (!hasAliases(record)) {
+    List<String> aliases = listAliases(record);
+    if (aliases.stream().allMatch(filter)) {
       return record;
     }
-    List<String> selection = listAliases(record).stream().filter(filter).toList();
     FieldsBuilder fields = ReservedField.ALIASES.copyOtherFields(record, RecordFormat.HEADER_BYTES);
+    setList(fields, getBase(record), aliases.stream().filter(filter).toList());
     return RecordFormat.withExpiry(
-        RecordFormat.withOnlyFields(
-            record, ReservedField.ALIASES.setLines(fields, selection).build()),
+        RecordFormat.withOnlyFields(record, fields.build()),
         RecordFormat.getExpiryMillis(record, 0));
+  }
+
+  /** Returns the number of fields of {@code record}, without its list. */
+  public static int countUserFields(byte[] record) {
+    return RecordFormat.isPresent(record, 0)
+        ? FieldsFormat.getCount(record, RecordFormat.HEADER_BYTES) - (hasList(record) ? 1 : 0)
+        : 0;
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * shows, without an allocation, that a record lacks it.
  */
 public enum ReservedField {
-  /** In a record: its aliases, sorted. */
+  /** In a record: the revision of its list of aliases, and then those, sorted. */
   ALIASES("\0lineal:aliases"),
   /** The only field of an {@link AliasEntry}. */
   ALIAS_ENTRY("\0lineal:alias-entry"),
