@@ -144,7 +144,7 @@ final class AliasWorkload {
             WriteRequest.AUTOMATIC_MASTER,
             expiry,
             WriteRequest.NO_PREDECESSOR,
-            environment.drawBoolean(KEYED_PROBABILITY)
+            environment.drawBoolean(0.4)
                 ? new IdempotencyStamp(
                     environment.getTrueMillis(), environment.random.nextLong(), 0)
                 : null);
@@ -156,8 +156,6 @@ final class AliasWorkload {
           () -> observe(startAttempt(drawProcess(retrySite), retrySite, write)));
     }
   }
-
-  private static final double KEYED_PROBABILITY = 0;
 
   /** Returns a write that creates or updates {@code key}, and adds {@code aliases}. */
   WriteRequest createClaim(Key key, List<String> aliases, List<String> removedAliases) {
@@ -328,7 +326,9 @@ final class AliasWorkload {
         WriteRequest.UNCONDITIONAL,
         write.siteCount(),
         write.masterSite(),
-        write.expiry());
+        write.expiry(),
+        WriteRequest.NO_PREDECESSOR,
+        write.stamp());
   }
 
   private byte[] drawFields() {

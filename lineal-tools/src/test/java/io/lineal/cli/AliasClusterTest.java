@@ -10,6 +10,7 @@ import io.lineal.client.ChangeEvent;
 import io.lineal.client.ChangeFeed;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.FeedPosition;
+import io.lineal.client.IdempotencyKey;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
@@ -123,6 +124,23 @@ final class AliasClusterTest {
           .containsOnly("won", "AliasTakenException")
           .containsOnlyOnce("won");
     }
+  }
+
+  @Test
+  void repeatWithAnIdempotencyKeyGetsTheFirstResult() {
+    Write claim = USER.withAliases("key2").ifAbsent().withIdempotencyKey(IdempotencyKey.generate());
+    Write late = USER.withAliases("key1", "key2").withIdempotencyKey(IdempotencyKey.generate());
+    long version = west.write("keyed", claim).version();
+    assertThatThrownBy(() -> west.write("late", late)).isInstanceOf(AliasTakenException.class);
+    west.delete("keyed");
+
+    assertThat(east.write("keyed", claim).version()).isEqualTo(version);
+    assertThatThrownBy(() -> east.write("late", late))
+        .isInstanceOfSatisfying(
+            AliasTakenException.class, taken -> assertThat(taken.getAlias()).isEqualTo("key2"));
+    assertThatThrownBy(() -> east.write("keyed", claim.withAliases("key3")))
+        .hasMessageContaining("different write");
+    west.write("next", USER.withAliases("key1", "key2", "key3"));
   }
 
   @Test
