@@ -1,10 +1,11 @@
 package io.lineal.alias;
 
+import static io.lineal.protocol.IdempotencyStamp.CONDITION_TEST_TAG;
 import static io.lineal.protocol.IdempotencyStamp.PROVISIONAL_TAG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Operation;
@@ -76,14 +77,11 @@ public final class AliasWrite {
   private CompletableFuture<Outcome> applyTo(byte[] record, boolean isLatest) {
     baseRecord = record;
     List<String> aliases = computeAliases();
-    boolean isConditionMet = write.isConditionMet(record) && !RecordFormat.isExpiredReply(record);
-    if (!isLatest && (!isConditionMet || aliases.size() > Aliases.MAX_COUNT)) {
-      return applyToLatest();
+    if (!write.isConditionMet(record)) {
+      return testCondition();
     }
-    if (!isConditionMet) {
-      return reject(
-          new Outcome(Status.CONDITION_FAILED, 0, RecordFormat.withOnlyFields(record, Bytes.EMPTY)),
-          /* tag= */ 0);
+    if (RecordFormat.isExpiredReply(record) || (!isLatest && aliases.size() > Aliases.MAX_COUNT)) {
+      return applyToLatest();
     }
     if (aliases.size() > Aliases.MAX_COUNT) {
       String cause =
@@ -96,7 +94,10 @@ public final class AliasWrite {
             result ->
                 switch (result.state()) {
                   case ACQUIRED -> commit(aliases);
-                  case TAKEN -> isLatest ? rejectAsTaken(result.alias()) : confirmTaken(result);
+                  case TAKEN ->
+                      isLatest || write.condition() == WriteRequest.UNCONDITIONAL
+                          ? rejectAsTaken(result.alias())
+                          : confirmTaken(result);
                   case STALE, BLOCKED -> restart();
                 });
   }
@@ -104,6 +105,32 @@ public final class AliasWrite {
   private List<String> computeAliases() {
     return change.applyTo(
         write.operation() == Operation.REPLACE ? List.of() : Aliases.listAliases(baseRecord));
+  }
+
+  /** C6: an empty update lets the master fail the condition, or return an earlier result (T1). */
+  private CompletableFuture<Outcome> testCondition() {
+    WriteRequest test =
+        createRequest(
+            Operation.UPDATE,
+            Steps.NO_FIELDS,
+            write.condition(),
+            ExpiryChange.DEFAULT,
+            CONDITION_TEST_TAG);
+    return records
+        .write(test)
+        .thenCompose(
+            outcome ->
+                outcome.status() == Status.UNCHANGED
+                        && (write.stamp() == null || outcome.affectedCount() == CONDITION_TEST_TAG)
+                    ? applyToLatest()
+                    : completedFuture(decodeTestResult(outcome)));
+  }
+
+  /** A write that cannot change the record is not applied, even if its reply is missing. */
+  private Outcome decodeTestResult(Outcome outcome) {
+    return outcome.status() == Status.UNKNOWN
+        ? Outcome.of(Status.DEADLINE_EXCEEDED)
+        : decodeResult(outcome);
   }
 
   /** A failed condition takes precedence over a taken alias. */
@@ -133,12 +160,7 @@ public final class AliasWrite {
   private CompletableFuture<Outcome> reject(Outcome rejection, int tag) {
     return sendWrite(Steps.NO_FIELDS, Steps.IMPOSSIBLE_VERSION, tag)
         .thenApply(
-            outcome -> {
-              if (outcome.status() == Status.UNKNOWN) {
-                return Outcome.of(Status.DEADLINE_EXCEEDED);
-              }
-              return hasFailedOwnCondition(outcome) ? rejection : decodeResult(outcome);
-            });
+            outcome -> hasFailedOwnCondition(outcome) ? rejection : decodeTestResult(outcome));
   }
 
   /** Returns true if a condition of this attempt has failed, and no result is recorded. */
@@ -149,9 +171,12 @@ public final class AliasWrite {
 
   /** Turns a recorded tag back into its rejection. */
   private Outcome decodeResult(Outcome outcome) {
-    int tag = outcome.status() == Status.CONDITION_FAILED ? outcome.affectedCount() : 0;
-    if (tag == 0) {
+    if (outcome.status() != Status.CONDITION_FAILED) {
       return outcome;
+    }
+    int tag = outcome.affectedCount();
+    if (tag == 0 || tag == CONDITION_TEST_TAG) {
+      return new Outcome(Status.CONDITION_FAILED, 0, outcome.record());
     }
     return tag <= change.added().size()
         ? createTakenOutcome(change.added().get(tag - 1))
@@ -208,21 +233,25 @@ public final class AliasWrite {
   }
 
   private CompletableFuture<Outcome> sendWrite(byte[] fields, long condition, int tag) {
+    return records.write(createRequest(write.operation(), fields, condition, write.expiry(), tag));
+  }
+
+  private WriteRequest createRequest(
+      Operation operation, byte[] fields, long condition, ExpiryChange expiry, int tag) {
     IdempotencyStamp stamp = write.stamp();
-    return records.write(
-        new WriteRequest(
-            0,
-            write.key(),
-            write.deadlineNanos(),
-            write.writeId(),
-            write.operation(),
-            fields,
-            condition,
-            write.siteCount(),
-            write.masterSite(),
-            write.expiry(),
-            WriteRequest.NO_PREDECESSOR,
-            stamp == null ? null : stamp.withTag(tag)));
+    return new WriteRequest(
+        0,
+        write.key(),
+        write.deadlineNanos(),
+        write.writeId(),
+        operation,
+        fields,
+        condition,
+        write.siteCount(),
+        write.masterSite(),
+        expiry,
+        WriteRequest.NO_PREDECESSOR,
+        stamp == null ? null : stamp.withTag(tag));
   }
 
   private CompletableFuture<?> cleanUp(Outcome outcome) {

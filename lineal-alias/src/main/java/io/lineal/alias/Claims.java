@@ -24,9 +24,9 @@ final class Claims {
 
   private final Steps steps;
   private final Key key;
-  private final long claimId;
+  private final AliasEntry.Claim claim;
 
-  /** The aliases whose entries may have {@link #claimId}. */
+  /** The aliases whose entries may have {@link #claim}. */
   private final SortedSet<String> claimedAliases = new TreeSet<>();
 
   /** The result for one alias or for all, from the best to the worst. */
@@ -46,7 +46,7 @@ final class Claims {
   Claims(Steps steps, Key key) {
     this.steps = steps;
     this.key = key;
-    this.claimId = steps.records().generateId();
+    this.claim = new AliasEntry.Claim(steps.records().generateId(), steps.computeDeadlineMillis());
   }
 
   /**
@@ -117,15 +117,11 @@ final class Claims {
     if (!state.isPending()) {
       return writeClaim(alias, baseRecord, createEntry(baseRecord), state.version());
     }
-    if (isOwn && entry.claimIds().contains(claimId)) {
+    if (isOwn && entry.hasClaim(claim.id())) {
       return completedFuture(State.ACQUIRED);
     }
-    if (isOwn && entry.claimIds().size() < MAX_CLAIMS_PER_ENTRY) {
-      return writeClaim(
-          alias,
-          baseRecord,
-          entry.withClaim(claimId, steps.computeDeadlineMillis()),
-          state.version());
+    if (isOwn && entry.claims().size() < MAX_CLAIMS_PER_ENTRY) {
+      return writeClaim(alias, baseRecord, entry.withClaim(claim), state.version());
     }
     return steps.isOverdue(entry)
         ? steps.fenceOwner(state).thenCompose(_ -> inspectAndAcquire(alias, baseRecord))
@@ -146,8 +142,7 @@ final class Claims {
   }
 
   private AliasEntry createEntry(byte[] baseRecord) {
-    return new AliasEntry(
-        key, Aliases.getBase(baseRecord), steps.computeDeadlineMillis(), List.of(claimId));
+    return new AliasEntry(key, Aliases.getBase(baseRecord), List.of(claim));
   }
 
   /**
@@ -173,10 +168,10 @@ final class Claims {
         .thenCompose(
             record -> {
               AliasEntry entry = AliasEntry.parse(record);
-              return entry == null || !entry.claimIds().contains(claimId)
+              return entry == null || !entry.hasClaim(claim.id())
                   ? completedFuture(true)
                   : releaseSteps.writeEntry(
-                      alias, entry.withoutClaim(claimId), RecordFormat.getVersion(record, 0));
+                      alias, entry.withoutClaim(claim.id()), RecordFormat.getVersion(record, 0));
             })
         .thenCompose(
             isReleased ->

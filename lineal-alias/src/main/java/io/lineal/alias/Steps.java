@@ -93,7 +93,7 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
    * Stores {@code entry}, or deletes it if it has no claim. Returns false for a failed condition.
    */
   CompletableFuture<Boolean> writeEntry(String alias, AliasEntry entry, long condition) {
-    return entry.claimIds().isEmpty()
+    return entry.claims().isEmpty()
         ? deleteEntry(alias, condition)
         : write(Aliases.createEntryKey(alias), Operation.REPLACE, entry.encodeFields(), condition);
   }
@@ -104,8 +104,11 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
 
   /** I4: returns true once the writes that rely on {@code entry} should have ended. */
   boolean isOverdue(AliasEntry entry) {
-    long remainingMillis = entry.deadlineMillis() - records.getWallMillis();
-    return remainingMillis < 0 || remainingMillis > 2 * Limits.MAX_TIMEOUT.toMillis();
+    // No write has so distant a deadline, unless a clock is wrong.
+    long maxMillis = 2 * Limits.MAX_TIMEOUT.toMillis();
+    return entry.claims().stream()
+        .map(claim -> claim.deadlineMillis() - records.getWallMillis())
+        .allMatch(remainingMillis -> remainingMillis < 0 || remainingMillis > maxMillis);
   }
 
   long computeDeadlineMillis() {

@@ -27,6 +27,9 @@ public record IdempotencyStamp(long createdMillis, long fingerprint, int tag) {
   /** The tag of an attempt whose condition is not the caller's. Its failure is not recorded. */
   public static final int PROVISIONAL_TAG = 255;
 
+  /** The tag of an attempt that only tests the caller's condition. Its success is not recorded. */
+  public static final int CONDITION_TEST_TAG = 254;
+
   /** Added to an encoded operation if a stamp follows. */
   public static final int OPERATION_FLAG = 32;
 
@@ -68,8 +71,9 @@ public record IdempotencyStamp(long createdMillis, long fingerprint, int tag) {
   /** Returns true if every attempt that the master answers with a result gets {@code status}. */
   public boolean isFinal(Status status) {
     return switch (status) {
-      case OK, UNCHANGED, NOT_AN_INTEGER, OVERFLOW, TOO_LARGE, KEY_REUSED, ALIAS_TAKEN -> true;
+      case OK, NOT_AN_INTEGER, OVERFLOW, TOO_LARGE, KEY_REUSED, ALIAS_TAKEN -> true;
       case CONDITION_FAILED -> tag != PROVISIONAL_TAG;
+      case UNCHANGED -> tag != CONDITION_TEST_TAG;
       default -> false;
     };
   }

@@ -201,7 +201,7 @@ final class AliasChecker {
           alias,
           interval.getHolders(alias));
     }
-    if (status == Status.CONDITION_FAILED && write.request.stamp() == null) {
+    if (status == Status.CONDITION_FAILED) {
       Version version = timelines.checkHeader(write.request.key(), outcome.record());
       require(
           !write.request.isConditionMet(version.number(), version.isPresent()),

@@ -69,6 +69,22 @@ class AliasScenarioTest extends ScriptedScenario {
     assertThat(workload.resultCounts.get("fence")).isZero();
   }
 
+  /** A write that shares a crashed one's entry, and then fails, must not leave its own deadline. */
+  @Test
+  void withdrawnClaimDoesNotProlongAnAbandonedOne() {
+    runWrite(0, workload.createClaim(AliasWorkload.KEYS.get(2), List.of("name:c"), List.of()));
+    assertThat(crashWrite(workload.createClaim(FIRST, OLD_ALIASES, List.of()), 2)).isTrue();
+    environment.loop.runFor(AliasWorkload.TIMEOUT);
+    WriteRequest sharing = workload.createClaim(FIRST, List.of("email:a", "name:c"), List.of());
+    assertThat(runWrite(1, sharing).status()).isEqualTo(Status.ALIAS_TAKEN);
+    long startNanos = environment.loop.getNanos();
+
+    Outcome outcome = runWrite(2, workload.createClaim(SECOND_KEY, OLD_ALIASES, List.of()));
+
+    assertThat(outcome.status()).isEqualTo(Status.OK);
+    assertThat(environment.loop.getNanos() - startNanos).isLessThan(AliasWorkload.TIMEOUT / 2);
+  }
+
   @Test
   void racesOfSeveralAliasesHaveWinnersWithoutAFence() {
     List<String> aliases = AliasWorkload.ALIASES;

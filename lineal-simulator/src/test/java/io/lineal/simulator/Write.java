@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.core.format.Change;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.alias.ReservedField;
 import java.util.HashSet;
@@ -36,9 +37,13 @@ final class Write {
 
   /** Returns the request with this ID that can have made {@code mutation}, or else this one. */
   Write selectVariant(Version previous, Change mutation) {
+    if (earlierVariant == null) {
+      return this;
+    }
     for (Write variant = this; variant != null; variant = variant.earlierVariant) {
       if (variant.openAttemptCount > 0
           && !variant.isCommitted()
+          && FieldsFormat.getCount(variant.request.fields(), 0) > 0
           && variant.isConditionMet(previous)
           && variant.hasRevisionOf(mutation)) {
         return variant;

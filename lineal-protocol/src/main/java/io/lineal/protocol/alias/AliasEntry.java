@@ -6,6 +6,7 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * as decimal numbers with spaces between them, a line feed, and the owner's key.
  *
  * @param base I2: the owner's {@link Aliases#getBase}, on which the claiming writes are conditional
- * @param deadlineMillis I4: the time since 1970 until which other writes wait for them
- * @param claimIds I5: one number for each attempt that relies on the entry
+ * @param claims I5: one for each attempt that relies on the entry
  */
-public record AliasEntry(Key owner, long base, long deadlineMillis, List<Long> claimIds) {
+public record AliasEntry(Key owner, long base, List<Claim> claims) {
+  /** I4: other writes wait for the attempt {@code id} until {@code deadlineMillis} since 1970. */
+  public record Claim(long id, long deadlineMillis) {}
+
   /**
    * Returns the entry in the {@link RecordFormat} encoding {@code record}, or null if it is none.
    */
@@ -40,11 +43,12 @@ public record AliasEntry(Key owner, long base, long deadlineMillis, List<Long> c
     try {
       List<Long> numbers =
           Stream.of(new String(value, 0, length, UTF_8).split(" ", -1)).map(Long::valueOf).toList();
+      List<Claim> claims = new ArrayList<>();
+      for (int index = 1; index < numbers.size(); index += 2) {
+        claims.add(new Claim(numbers.get(index), numbers.get(index + 1)));
+      }
       return new AliasEntry(
-          Key.wrap(Arrays.copyOfRange(value, length + 1, value.length)),
-          numbers.get(0),
-          numbers.get(1),
-          numbers.subList(2, numbers.size()));
+          Key.wrap(Arrays.copyOfRange(value, length + 1, value.length)), numbers.get(0), claims);
     } catch (IllegalArgumentException | IndexOutOfBoundsException forged) {
       return null;
     }
@@ -52,7 +56,9 @@ public record AliasEntry(Key owner, long base, long deadlineMillis, List<Long> c
 
   public byte[] encodeFields() {
     byte[] numbers =
-        Stream.concat(Stream.of(base, deadlineMillis), claimIds.stream())
+        Stream.concat(
+                Stream.of(base),
+                claims.stream().flatMap(claim -> Stream.of(claim.id, claim.deadlineMillis)))
             .map(String::valueOf)
             .collect(Collectors.joining(" ", "", "\n"))
             .getBytes(UTF_8);
@@ -62,16 +68,16 @@ public record AliasEntry(Key owner, long base, long deadlineMillis, List<Long> c
     return new FieldsBuilder().set(ReservedField.ALIAS_ENTRY.copyName(), value).build();
   }
 
-  public AliasEntry withClaim(long claimId, long claimDeadlineMillis) {
-    return new AliasEntry(
-        owner,
-        base,
-        Math.max(deadlineMillis, claimDeadlineMillis),
-        Stream.concat(claimIds.stream(), Stream.of(claimId)).toList());
+  public boolean hasClaim(long claimId) {
+    return claims.stream().anyMatch(claim -> claim.id == claimId);
+  }
+
+  public AliasEntry withClaim(Claim claim) {
+    return new AliasEntry(owner, base, Stream.concat(claims.stream(), Stream.of(claim)).toList());
   }
 
   public AliasEntry withoutClaim(long claimId) {
     return new AliasEntry(
-        owner, base, deadlineMillis, claimIds.stream().filter(id -> id != claimId).toList());
+        owner, base, claims.stream().filter(claim -> claim.id != claimId).toList());
   }
 }

@@ -76,7 +76,9 @@ class AliasFormatsTest {
       @ForAll @Size(min = 1, max = 20) byte[] key,
       @ForAll long base,
       @ForAll @Size(max = 4) List<Long> claimIds) {
-    AliasEntry entry = new AliasEntry(Key.wrap(key), base, 5, claimIds);
+    AliasEntry entry =
+        new AliasEntry(
+            Key.wrap(key), base, claimIds.stream().map(id -> new AliasEntry.Claim(id, 5)).toList());
 
     assertThat(AliasEntry.parse(RecordFormat.createPresent(entry.encodeFields(), 0)))
         .isEqualTo(entry);
@@ -85,7 +87,7 @@ class AliasFormatsTest {
   /** A replica evaluates the list, so not even a forged one may throw. */
   @Test
   void forgedFieldsAreIgnored() {
-    for (String text : List.of("", "x", "1\n", "1 2", "1 2\n", "x y\nkey")) {
+    for (String text : List.of("", "x", "1\n", "1 2", "1 2\nkey", "x y\nkey")) {
       FieldsBuilder fields = new FieldsBuilder();
       ReservedField.ALIAS_ENTRY.setLines(fields, List.of(text));
       ReservedField.ALIASES.setLines(fields, List.of("x" + text));
