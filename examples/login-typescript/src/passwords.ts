@@ -3,8 +3,8 @@ import { promisify } from "node:util";
 
 const SALT_BYTES = 16;
 const HASH_BYTES = 32;
-/** Each hash takes five passes over 16 MiB. */
-const COST = { N: 2 ** 14, r: 8, p: 5 };
+/** Each hash takes five passes over 16 MiB. Only the test sets SCRYPT_N. */
+const COST = { N: Number(process.env.SCRYPT_N ?? 2 ** 14), r: 8, p: 5 };
 
 const deriveKey = promisify<string, Buffer, number, object, Buffer>(scrypt);
 

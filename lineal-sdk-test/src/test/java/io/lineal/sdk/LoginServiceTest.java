@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 /** Runs examples/login-typescript at two sites. The test repeats no request. */
 @Timeout(600)
 final class LoginServiceTest {
-  private static final int WORKER_COUNT = 3;
+  private static final int WORKER_COUNT = 24;
   private static final int RACER_COUNT = 3;
 
   private final List<Process> services = new ArrayList<>();
@@ -42,6 +42,8 @@ final class LoginServiceTest {
               .redirectError(ProcessBuilder.Redirect.INHERIT);
       builder.environment().put("LINEAL_TOKEN", SharedCluster.readAdminToken());
       builder.environment().put("LINEAL_CA_FILE", SharedCluster.getTrustFile().toString());
+      // With cheap hashes a kill meets many writes in flight.
+      builder.environment().put("SCRYPT_N", "16");
       services.add(builder.start());
       urls.add(
           services
