@@ -17,21 +17,23 @@ final class OverloadDetector {
 
   private static final long MIN_STANDING_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A queue is standing after this many checks, during which it has not drained. */
+  /** A queue is standing after this many checks, or a quarter more if it is draining. */
   private static final int STANDING_CHECK_COUNT = 40;
 
-  private static final int TREND_CHECK_COUNT = 10;
   private static final int INTERVAL_CHECK_COUNT = 5;
+
+  /** For this many checks after an overload, one interval is enough, as it may only have paused. */
+  private static final int RELAPSE_CHECK_COUNT = 60;
 
   /** An overload ends after this many intervals that refuse under a tenth of the calls. */
   private static final int CALM_INTERVAL_COUNT = 2;
 
-  /** An overload ends if its target delay would have to grow by more. */
-  private static final double MAX_TARGET_FACTOR = 8;
+  private static final double MAX_TARGET_FACTOR = 4;
 
   private final LongAdder refusedCount = new LongAdder();
   private int standingCheckCount;
-  private long trendDelayNanos;
+  private long peakDelayNanos;
+  private int relapseCheckCount;
   private int intervalCheckCount;
   private int calmIntervalCount;
   private long intervalSentCount;
@@ -46,6 +48,7 @@ final class OverloadDetector {
 
   void reset() {
     standingCheckCount = 0;
+    relapseCheckCount = 0;
     intervalCheckCount = 0;
     calmIntervalCount = 0;
     peakAdmittedCount = 0;
@@ -103,34 +106,30 @@ final class OverloadDetector {
   }
 
   private void updateStanding(long delayNanos) {
-    if (delayNanos < MIN_STANDING_DELAY_NANOS) {
-      standingCheckCount = 0;
-    } else if (standingCheckCount++ % TREND_CHECK_COUNT == 0) {
-      // A queue that drains only because of refusals is still standing.
-      boolean hasRefused = refusedCount.sumThenReset() > 0;
-      if (!hasRefused && delayNanos < trendDelayNanos * 9 / 10) {
-        standingCheckCount = 1;
-      }
-      trendDelayNanos = delayNanos;
-    }
-    standing = standingCheckCount >= STANDING_CHECK_COUNT;
+    boolean hasQueue = delayNanos >= MIN_STANDING_DELAY_NANOS;
+    standingCheckCount = hasQueue ? standingCheckCount + 1 : 0;
+    peakDelayNanos = hasQueue ? Math.max(peakDelayNanos, delayNanos) : 0;
+    boolean isDraining = delayNanos < peakDelayNanos * 3 / 4;
+    int requiredCount = isDraining ? STANDING_CHECK_COUNT * 5 / 4 : STANDING_CHECK_COUNT;
+    relapseCheckCount = Math.max(relapseCheckCount - 1, 0);
+    standing = standingCheckCount >= (relapseCheckCount > 0 ? INTERVAL_CHECK_COUNT : requiredCount);
   }
 
   private void finishInterval(long sentCount, boolean isSilent) {
     long admittedCount = sentCount - intervalSentCount;
     // Calls for a silent server must wait for a failover.
     boolean isCalm = (isSilent && pongCount == 0) || refusedCount.sum() * 9 <= admittedCount;
-    refusedCount.reset();
     calmIntervalCount = isCalm ? calmIntervalCount + 1 : 0;
     peakAdmittedCount = Math.max(peakAdmittedCount * 31 / 32, admittedCount);
     // The refusals cost throughput if the queue often runs empty, or the network has become slower.
     boolean losesThroughput =
-        idlePongCount * 4 > pongCount || admittedCount < peakAdmittedCount * 2 / 3;
+        idlePongCount * 4 > pongCount || admittedCount < peakAdmittedCount / 2;
     double factor = losesThroughput ? 2 * targetFactor : Math.max(targetFactor * 3 / 4, 1);
-    if (calmIntervalCount == CALM_INTERVAL_COUNT || factor > MAX_TARGET_FACTOR) {
+    if (calmIntervalCount == CALM_INTERVAL_COUNT) {
       reset();
+      relapseCheckCount = RELAPSE_CHECK_COUNT;
     } else {
-      targetFactor = factor;
+      targetFactor = Math.min(factor, MAX_TARGET_FACTOR);
     }
     startInterval(sentCount);
   }
@@ -138,6 +137,7 @@ final class OverloadDetector {
   private void startInterval(long sentCount) {
     intervalCheckCount = 0;
     intervalSentCount = sentCount;
+    refusedCount.reset();
     pongCount = 0;
     idlePongCount = 0;
   }

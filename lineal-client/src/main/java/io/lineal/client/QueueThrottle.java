@@ -13,12 +13,12 @@ import java.util.function.LongSupplier;
  * to its load (journal/admission.md).
  *
  * <p>The server reads in order, so a pong shows that it has read every earlier request. A burst or
- * a pause only delays calls, up to half of their timeout. The queue is kept short only while the
+ * a pause only delays calls, up to 40% of their timeout. The queue is kept short only while the
  * {@link OverloadDetector} finds an overload.
  */
 final class QueueThrottle {
   /** Without an overload, only a delay beyond this fraction of a call's timeout refuses it. */
-  private static final int TIMEOUT_PER_BURST_DELAY = 2;
+  private static final double TIMEOUT_PER_BURST_DELAY = 2.5;
 
   /** A standing queue starts an overload once it uses this fraction of a timeout. */
   private static final int TIMEOUT_PER_STANDING_DELAY = 8;
@@ -180,7 +180,8 @@ final class QueueThrottle {
         detector.startOverload();
         return true;
       }
-      if (Math.max(backlogNanos, delayNanos) > timeoutNanos / TIMEOUT_PER_BURST_DELAY) {
+      if (backlogNanos > timeoutNanos
+          || (double) delayNanos > (double) timeoutNanos / TIMEOUT_PER_BURST_DELAY) {
         return true;
       }
     }

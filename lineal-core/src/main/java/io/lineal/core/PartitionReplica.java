@@ -258,6 +258,9 @@ public final class PartitionReplica implements Replica {
     if (stopped) {
       return;
     }
+    if (message instanceof Message.StreamBatch batch) {
+      health.getSiteContacts().recordStreamBatch(batch.origin());
+    }
     if (isOnlyForRole(message)) {
       role.handleMessage(node, message);
       return;

@@ -329,6 +329,11 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public boolean isDiskWriting() {
+    return tasks.isDiskWriting();
+  }
+
+  @Override
   public void setDamageListener(Consumer<Key> listener) {
     damageListener = listener;
     tasks.execute(() -> log.getDamagedDeltaKeys().forEach(listener));

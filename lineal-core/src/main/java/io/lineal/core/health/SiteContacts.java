@@ -28,6 +28,9 @@ public final class SiteContacts {
   // After a heal, the replicas of a site reconnect at different times.
   private static final long STABLE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  // A lost packet can hold up the connection of the pings for seconds, but rarely a stream's too.
+  private static final long STREAMING_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final long MAX_SEARCH_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int NO_NODE = -1;
 
@@ -41,6 +44,7 @@ public final class SiteContacts {
   private final long[] messageNanos = new long[Limits.MAX_SITE_COUNT];
 
   private final long[] pongNanos;
+  private final long[] streamNanos = new long[Limits.MAX_SITE_COUNT];
 
   /**
    * On the monotonic clock, not the run clock: a starved replica must not report a site as stable
@@ -60,6 +64,7 @@ public final class SiteContacts {
     this.freshUntilNanos = new long[Limits.MAX_SITE_COUNT];
     this.contactStartNanos = new long[Limits.MAX_SITE_COUNT];
     Arrays.fill(pongNanos, -TIMEOUT_NANOS);
+    Arrays.fill(streamNanos, -TIMEOUT_NANOS);
     runtime.settings().configuredSites().stream().forEach(site -> pongNanos[site] = CONNECT_NANOS);
     Arrays.fill(freshUntilNanos, runtime.getNanos());
     Arrays.fill(messageNanos, runtime.getNanos() - MAX_SEARCH_NANOS);
@@ -162,6 +167,10 @@ public final class SiteContacts {
     }
   }
 
+  public void recordStreamBatch(int origin) {
+    streamNanos[origin] = clock.getNanos();
+  }
+
   public int getReachedSites() {
     return selectSites(this::isReached);
   }
@@ -181,7 +190,7 @@ public final class SiteContacts {
 
   /** Returns true if {@code otherSites} has every site that this replica reaches, and more. */
   public boolean isExceededBy(int otherSites) {
-    int reachedSites = getReachedSites();
+    int reachedSites = getReachedSites() | (selectSites(this::isStreaming) & otherSites);
     return otherSites != reachedSites && (reachedSites & ~otherSites) == 0;
   }
 
@@ -202,6 +211,11 @@ public final class SiteContacts {
       }
     }
     return sites;
+  }
+
+  private boolean isStreaming(int site) {
+    return clock.getNanosSince(streamNanos[site]) < FRESH_NANOS
+        && clock.getNanosSince(pongNanos[site]) < STREAMING_TIMEOUT_NANOS;
   }
 
   private boolean isReached(int site) {

@@ -23,6 +23,7 @@ final class StoreMonitor {
   // Requests wait for a stalled disk only through loads or a full cache, which are judged sooner.
   private static final long STALLED_DISK_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long BUSY_DISK_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final RecordStore store;
@@ -37,6 +38,10 @@ final class StoreMonitor {
   private long firstStepDeadlineNanos = Long.MAX_VALUE;
   private long readCompletionNanos;
   private long changeCount;
+
+  /** When the cache became full, or last took changes at a normal rate. */
+  private long changeNanos;
+
   private @Nullable Sample fullSample;
   private Impairment fullImpairment = Impairment.NONE;
   private Impairment impairment = Impairment.NONE;
@@ -213,15 +218,23 @@ final class StoreMonitor {
       fullImpairment = Impairment.NONE;
     } else if (fullSample == null) {
       fullSample = new Sample(clock.getNanos(), changeCount);
+      changeNanos = clock.getNanos();
     } else if (clock.getNanosSince(fullSample.nanos) >= WAIT_TIMEOUT_NANOS) {
-      if (changeCount == fullSample.count) {
-        fullImpairment = Impairment.WRITES_STALLED;
+      boolean isRateLow = isRateLow(fullSample, changeCount);
+      changeNanos = isRateLow ? changeNanos : clock.getNanos();
+      if (!isRateLow || isWaitingForBusyDisk()) {
+        fullImpairment = Impairment.NONE;
       } else {
         fullImpairment =
-            isRateLow(fullSample, changeCount) ? Impairment.WRITES_SLOW : Impairment.NONE;
+            changeCount == fullSample.count ? Impairment.WRITES_STALLED : Impairment.WRITES_SLOW;
       }
       fullSample = new Sample(clock.getNanos(), changeCount);
     }
+  }
+
+  /** A load or a catch-up fills the caches of all replicas, which then wait for each other. */
+  private boolean isWaitingForBusyDisk() {
+    return store.isDiskWriting() && clock.getNanosSince(changeNanos) < BUSY_DISK_TIMEOUT_NANOS;
   }
 
   private boolean isRateLow(Sample start, long count) {

@@ -185,10 +185,16 @@ public final class StandbyFeed {
 
   /** O3: returns the {@link AppendBudget#getAddedBytes} that this standby lets the leader reach. */
   long updateAllowedBytes() {
-    if (!isAdvancing()) {
+    if (!isAdvancing() || isSlowerNode()) {
       throttle.deactivate();
     }
     return throttle.getAllowedBytes();
+  }
+
+  /** H7: the rate of a starved machine must not become that of its site. */
+  private boolean isSlowerNode() {
+    return runtime.transport().isNodeSlow(node)
+        && !runtime.transport().isNodeSlow(runtime.settings().node());
   }
 
   /**

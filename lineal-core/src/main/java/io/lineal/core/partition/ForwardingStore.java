@@ -155,6 +155,11 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public boolean isDiskWriting() {
+    return store.isDiskWriting();
+  }
+
+  @Override
   public void setDamageListener(Consumer<Key> listener) {
     store.setDamageListener(listener);
   }

@@ -118,6 +118,11 @@ public interface RecordStore extends RecordReader {
     return false;
   }
 
+  /** Returns true while the disk takes the writes of any store of this node at a normal rate. */
+  default boolean isDiskWriting() {
+    return false;
+  }
+
   /**
    * Sets the receiver of the keys whose stored record is damaged or a placeholder. It is told
    * before {@link #find} can return one that was loaded, and must not use the store.

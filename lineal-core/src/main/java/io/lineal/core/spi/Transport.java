@@ -69,4 +69,9 @@ public interface Transport {
   default boolean shouldKeepLeadership() {
     return false;
   }
+
+  /** H7: returns true if {@code node} of this site has announced that it is slow. */
+  default boolean isNodeSlow(int node) {
+    return false;
+  }
 }

@@ -39,6 +39,25 @@ class MonitoredStoreTest {
     assertThat(monitor.getImpairment()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"190, NONE", "230, WRITES_STALLED"})
+  void fullStoreMayWaitTenSecondsForABusyDisk(int tickCount, Impairment expected) {
+    RunClock clock = new RunClock(createStub(Scheduler.class, (_, _, _) -> nanos));
+    RecordStore store =
+        createStub(
+            RecordStore.class, (_, method, _) -> method.getName().matches("isFull|isDiskWriting"));
+    StoreMonitor monitor =
+        new StoreMonitor(store, clock, new ReadCounter(), new SlotRange(0, Slots.COUNT));
+
+    for (int tick = 0; tick < tickCount; tick++) {
+      nanos += RunClock.TICK_NANOS;
+      clock.tick();
+      monitor.tick();
+    }
+
+    assertThat(monitor.getImpairment()).isEqualTo(expected);
+  }
+
   /** One load waits for 40 ticks, while the shard's other replicas complete reads. */
   @ParameterizedTest
   @CsvSource({

@@ -1,5 +1,7 @@
 package io.lineal.frontend.diagnosis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.protocol.OverloadCause;
 import io.lineal.protocol.Status;
 import java.util.EnumMap;
@@ -10,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * What the replicas of one node record about the requests of all interfaces. Keys can be secrets,
@@ -66,6 +69,13 @@ public final class RequestDiagnostics {
     Map<String, Long> counts = new TreeMap<>();
     overloadCounts.forEach((cause, count) -> counts.put(cause.getLabel(), count.sum()));
     return counts;
+  }
+
+  /** Returns the failures that a faster node might have avoided. */
+  public long countLateRequests() {
+    return Stream.of(Status.OVERLOADED, Status.DEADLINE_EXCEEDED, Status.UNKNOWN)
+        .mapToLong(status -> requireNonNull(failureCounts.get(status)).sum())
+        .sum();
   }
 
   /** Returns the counts by status, in lower case. */

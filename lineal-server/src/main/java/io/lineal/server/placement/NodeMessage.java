@@ -50,8 +50,13 @@ public sealed interface NodeMessage {
    */
   record LogUsages(List<LogUsage> usages) implements NodeMessage {}
 
-  /** H7: sent to every other node of the sender's site, but not at the previous format level. */
-  record DelayReport(ServiceDelay delay, boolean slow) implements NodeMessage {}
+  /**
+   * H7: sent to every other node of the sender's site, but not at the previous format level.
+   *
+   * @param roundTripNanos the median of the sender's round trips to those nodes
+   */
+  record DelayReport(ServiceDelay delay, long roundTripNanos, boolean slow)
+      implements NodeMessage {}
 
   /** H7: measures the round trip within a site. It is not sent at the previous format level. */
   record Echo(long sentNanos, boolean isReply) implements NodeMessage {}
@@ -105,6 +110,7 @@ public sealed interface NodeMessage {
       case DelayReport report -> {
         output.writeByte(6);
         ServiceDelay.write(output, report.delay());
+        output.writeLong(report.roundTripNanos());
         output.writeBoolean(report.slow());
       }
       case Echo echo -> {
@@ -130,7 +136,7 @@ public sealed interface NodeMessage {
       case 3 -> new QueueNodes(QueueNodeList.read(input));
       case 4 -> new CommittedPositions(LogPositions.read(input));
       case 5 -> new LogUsages(MetadataEncoding.readList(input, LogUsage::read));
-      case 6 -> new DelayReport(ServiceDelay.read(input), input.readBoolean());
+      case 6 -> new DelayReport(ServiceDelay.read(input), input.readLong(), input.readBoolean());
       case 7 -> new Echo(input.readLong(), input.readBoolean());
       default -> throw new IOException("type " + type + " is unknown");
     };

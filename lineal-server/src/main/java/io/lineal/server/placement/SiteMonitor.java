@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -72,7 +73,8 @@ public final class SiteMonitor {
   }
 
   /** H7: starts to compare this node with its peers. May be called on any thread. */
-  public void startDelayReports(List<Shard> shards, Supplier<FormatLevel> formatLevel) {
+  public void startDelayReports(
+      List<Shard> shards, Supplier<FormatLevel> formatLevel, LongSupplier failureCount) {
     for (int index = 0; index < shards.size(); index++) {
       int shardIndex = index;
       new DelayMeter(
@@ -83,10 +85,12 @@ public final class SiteMonitor {
                       () -> slowNodes.setShardDelay(shardIndex, delay)))
           .start();
     }
-    controlShard.runPeriodically(SlowNodes.ROUND, () -> reportDelay(formatLevel.get()));
+    controlShard.runPeriodically(
+        SlowNodes.ROUND, () -> reportDelay(formatLevel.get(), failureCount.getAsLong()));
   }
 
-  private void reportDelay(FormatLevel formatLevel) {
+  private void reportDelay(FormatLevel formatLevel, long failureCount) {
+    slowNodes.recordFailures(failureCount);
     if (formatLevel == FormatLevel.CURRENT) {
       sendToSite(slowNodes.finishRound());
       slowNodes

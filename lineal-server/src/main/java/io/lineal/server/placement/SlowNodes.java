@@ -2,14 +2,17 @@ package io.lineal.server.placement;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,7 @@ final class SlowNodes {
   /** A delay that all nodes share shows in the peers' reports up to two rounds later. */
   private static final int SLOW_ROUNDS = 3;
 
+  private static final int FAILURE_LOG_ROUNDS = 30;
   private static final int REPORT_VALIDITY_ROUNDS = 5;
   private static final double SLOW_FACTOR = 2;
   private static final long MIN_MARGIN_NANOS = 750_000;
@@ -50,6 +54,7 @@ final class SlowNodes {
   private final Map<Integer, ServiceDelay> delaysByShard = new HashMap<>();
   private final Deque<ServiceDelay> window = new ArrayDeque<>();
   private final Deque<Long> roundTrips = new ArrayDeque<>();
+  private final BitSet failingRounds = new BitSet(WINDOW_ROUNDS);
   private long round;
   private long relapseEndRound;
   private int recoveryRounds;
@@ -58,6 +63,11 @@ final class SlowNodes {
   private int contraryRoundCount;
 
   private boolean slow;
+
+  /** True if failures made this node slow. They end with its handover, but its margin must stay. */
+  private boolean wasFailing;
+
+  private long failureCount;
 
   SlowNodes(int self) {
     this.self = self;
@@ -85,6 +95,12 @@ final class SlowNodes {
     }
   }
 
+  /** {@code totalCount} has the requests that this node was too late or too busy for, in all. */
+  void recordFailures(long totalCount) {
+    failingRounds.set((int) (round % WINDOW_ROUNDS), totalCount > failureCount);
+    failureCount = totalCount;
+  }
+
   Set<Integer> listNodes() {
     Set<Integer> nodes = new HashSet<>();
     receivedByNode.forEach(
@@ -109,58 +125,77 @@ final class SlowNodes {
       window.remove();
     }
     ServiceDelay own = computeMedian(window);
-    List<ServiceDelay> peers =
-        receivedByNode.values().stream().map(received -> received.report().delay()).toList();
-    if (window.size() == WINDOW_ROUNDS && !peers.isEmpty()) {
-      compareDelays(own, computeMedian(peers), peers.size());
+    long roundTripNanos = computeMedianNanos(roundTrips.stream().mapToLong(Long::longValue));
+    if (window.size() == WINDOW_ROUNDS && !receivedByNode.isEmpty()) {
+      compareDelays(own, roundTripNanos);
     }
-    return new NodeMessage.DelayReport(own, slow);
+    return new NodeMessage.DelayReport(own, roundTripNanos, slow);
   }
 
-  private void compareDelays(ServiceDelay own, ServiceDelay peer, int peerCount) {
-    // Each partition goes to one thread, so more than two peers do not divide the load further.
-    double movedUtilization = LEADER_SHARE * own.utilization() / Math.min(peerCount, 2);
-    double marginNanos = (double) computeMarginNanos();
+  private void compareDelays(ServiceDelay own, long roundTripNanos) {
+    List<NodeMessage.DelayReport> reports =
+        receivedByNode.values().stream().map(Received::report).toList();
+    ServiceDelay peer =
+        computeMedian(reports.stream().map(NodeMessage.DelayReport::delay).toList());
+    long peerRoundTripNanos =
+        computeMedianNanos(reports.stream().mapToLong(NodeMessage.DelayReport::roundTripNanos));
+    boolean isFailing = slow ? wasFailing : failingRounds.cardinality() > WINDOW_ROUNDS / 2;
+    // Every request takes a round trip. A shorter stall cannot double its latency, and so pays for
+    // a handover and the peers' added load only if requests fail (journal/jitter.md).
+    double marginNanos = (double) Math.max(isFailing ? 0 : peerRoundTripNanos, MIN_MARGIN_NANOS);
     // A slow network delivers requests in larger bursts, which queue longer.
     double queueingNanos = marginNanos / 3;
-    double maxStallNanos =
+    // Each partition goes to one thread, so more than two peers do not divide the load further.
+    double movedUtilization = LEADER_SHARE * own.utilization() / Math.min(reports.size(), 2);
+    double maxDelayNanos =
         slow
             ? RECOVERED_FACTOR * (double) peer.predictWaitNanos(0, queueingNanos) + marginNanos / 2
             : SLOW_FACTOR * (double) peer.predictWaitNanos(movedUtilization, queueingNanos)
                 + marginNanos;
-    boolean isLate = (double) own.stallNanos() > maxStallNanos;
+    // A machine's network can be starved while its threads run.
+    long delayNanos = Math.max(own.stallNanos(), roundTripNanos - 2 * peerRoundTripNanos);
+    boolean isLate = (double) delayNanos > maxDelayNanos;
+    String figures =
+        String.format(
+            Locale.ROOT,
+            "%s, and round trips of %.2f ms; its median peer has %s, and %.2f ms",
+            own,
+            roundTripNanos / 1e6,
+            peer,
+            peerRoundTripNanos / 1e6);
+    if (isFailing && !slow && round % FAILURE_LOG_ROUNDS == 0) {
+      LOG.info("Requests keep failing at this node, which has {}", figures);
+    }
     contraryRoundCount = isLate == slow ? 0 : contraryRoundCount + 1;
     if (contraryRoundCount < (slow ? recoveryRounds : SLOW_ROUNDS)) {
       return;
     }
     slow = isLate;
+    wasFailing = isFailing;
     contraryRoundCount = 0;
     if (slow) {
       recoveryRounds =
           round < relapseEndRound
               ? Math.min(RELAPSE_FACTOR * recoveryRounds, MAX_RECOVERY_ROUNDS)
               : MIN_RECOVERY_ROUNDS;
-      LOG.warn("This node is slow, and hands over: {}; its median peer has {}", own, peer);
+      LOG.warn("This node is slow, and hands over: {}", figures);
     } else {
       relapseEndRound = round + RELAPSE_ROUNDS;
-      LOG.info("This node is no longer slow: {}; its median peer has {}", own, peer);
+      LOG.info("This node is no longer slow: {}", figures);
     }
   }
 
-  /**
-   * Every request takes a round trip of the site's network. A shorter stall cannot double its
-   * latency, and does not pay for a handover and the peers' added load (journal/jitter.md).
-   */
-  private long computeMarginNanos() {
-    long medianNanos =
-        roundTrips.stream().sorted().skip(roundTrips.size() / 2).findFirst().orElse(0L);
-    return Math.max(medianNanos, MIN_MARGIN_NANOS);
+  private static ServiceDelay computeMedian(Collection<ServiceDelay> delays) {
+    return new ServiceDelay(
+        computeMedianNanos(delays.stream().mapToLong(ServiceDelay::stallNanos)),
+        delays.stream()
+            .mapToDouble(ServiceDelay::utilization)
+            .sorted()
+            .toArray()[delays.size() / 2]);
   }
 
-  private static ServiceDelay computeMedian(Collection<ServiceDelay> delays) {
-    int index = delays.size() / 2;
-    return new ServiceDelay(
-        delays.stream().mapToLong(ServiceDelay::stallNanos).sorted().toArray()[index],
-        delays.stream().mapToDouble(ServiceDelay::utilization).sorted().toArray()[index]);
+  private static long computeMedianNanos(LongStream nanos) {
+    long[] sorted = nanos.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 }

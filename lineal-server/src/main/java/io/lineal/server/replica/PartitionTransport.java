@@ -6,6 +6,7 @@ import io.lineal.protocol.wire.Topology;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.placement.SiteMonitor;
 import java.util.List;
+import java.util.Set;
 
 /** The {@link Transport} of one partition, on the links of its shard. */
 record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
@@ -59,5 +60,11 @@ record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
   @Override
   public boolean shouldKeepLeadership() {
     return monitor.shouldKeepLeadership();
+  }
+
+  @Override
+  public boolean isNodeSlow(int node) {
+    Set<Integer> slowNodes = monitor.getView().health().slowNodes();
+    return !slowNodes.isEmpty() && slowNodes.contains(node);
   }
 }

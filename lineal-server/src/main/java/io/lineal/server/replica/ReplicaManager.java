@@ -45,7 +45,12 @@ public final class ReplicaManager implements LocalReplicas {
       started = true;
       partitions.forEach(this::addReplica);
       IntStream.range(0, environment.shards().size()).forEach(this::watchShard);
-      environment.monitor().startDelayReports(environment.shards(), directory.getFormatLevel());
+      environment
+          .monitor()
+          .startDelayReports(
+              environment.shards(),
+              directory.getFormatLevel(),
+              environment.diagnostics()::countLateRequests);
     }
   }
 

@@ -61,6 +61,34 @@ class SlowNodesTest {
   }
 
   @Test
+  void nodeWhoseRequestsFailIsSlowForAShorterStall() {
+    startSite(8);
+    nodes.forEach(node -> node.recordRoundTrip(6 * MILLISECOND));
+
+    for (int round = 1; round <= 100; round++) {
+      // The failures reach every node, and end with the handover.
+      long failureCount = Math.min(round, 10);
+      nodes.forEach(node -> node.recordFailures(failureCount));
+      runRounds(1, node -> createDelay(node == 1 ? 6 : 1, 0.3));
+    }
+
+    assertThat(nodes).allMatch(node -> node.listNodes().equals(Set.of(1)));
+    assertThat(changeCount).isEqualTo(1);
+  }
+
+  @Test
+  void nodeWithAStarvedNetworkIsSlow() {
+    startSite(8);
+    for (int node = 0; node < nodes.size(); node++) {
+      nodes.get(node).recordRoundTrip((node == 1 ? 40 : 6) * MILLISECOND);
+    }
+
+    runRounds(8, _ -> PROMPT);
+
+    assertThat(nodes).allMatch(node -> node.listNodes().equals(Set.of(1)));
+  }
+
+  @Test
   void pauseOfFiveSecondsMakesNoNodeSlow() {
     startSite(2);
 
@@ -92,7 +120,7 @@ class SlowNodesTest {
   @Test
   void reportOfASilentNodeExpires() {
     SlowNodes node = new SlowNodes(0);
-    node.handleReport(1, new NodeMessage.DelayReport(PAUSING, /* slow= */ true));
+    node.handleReport(1, new NodeMessage.DelayReport(PAUSING, 0, /* slow= */ true));
     assertThat(node.listNodes()).containsExactly(1);
 
     IntStream.range(0, 6).forEach(_ -> node.finishRound());

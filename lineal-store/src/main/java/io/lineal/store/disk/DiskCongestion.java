@@ -24,6 +24,14 @@ public final class DiskCongestion {
 
   private static final int NANOS_PER_BUDGET_NANO = 4;
 
+  /** The disk is writing for this long after it has taken {@link #PROGRESS_BYTES} in this time. */
+  private static final long PROGRESS_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final long PROGRESS_BYTES = 1280 << 10;
+
+  private long progressStartNanos;
+  private long progressBytes;
+  private volatile long writingEndNanos;
   private long typicalNanos;
   private long budgetNanos = MAX_BUDGET_NANOS;
   private long refillNanos;
@@ -32,11 +40,30 @@ public final class DiskCongestion {
   public DiskCongestion(long nowNanos) {
     refillNanos = nowNanos;
     pauseEndNanos = nowNanos;
+    progressStartNanos = nowNanos;
+    writingEndNanos = nowNanos;
   }
 
   /** Returns how much longer background writes should pause, or 0. */
   public long getPauseNanos(long nowNanos) {
     return Math.max(pauseEndNanos - nowNanos, 0);
+  }
+
+  /** Returns true if the disk has recently taken 2 MiB a second or more. */
+  boolean isWriting(long nowNanos) {
+    return writingEndNanos - nowNanos > 0;
+  }
+
+  synchronized void countWrittenBytes(int byteCount, long nowNanos) {
+    if (progressBytes == 0 || nowNanos - progressStartNanos > PROGRESS_NANOS) {
+      progressStartNanos = nowNanos;
+      progressBytes = 0;
+    }
+    progressBytes += byteCount;
+    if (progressBytes >= PROGRESS_BYTES) {
+      progressBytes = 0;
+      writingEndNanos = nowNanos + PROGRESS_NANOS;
+    }
   }
 
   synchronized void recordWrite(long latencyNanos, long nowNanos) {

@@ -82,9 +82,15 @@ public final class StoreTasks {
     return congestion.getPauseNanos(getNanos());
   }
 
-  void recordWrite(long startNanos) {
+  void recordWrite(long startNanos, int byteCount) {
     long nowNanos = getNanos();
+    congestion.countWrittenBytes(byteCount, nowNanos);
     congestion.recordWrite(nowNanos - startNanos, nowNanos);
+  }
+
+  /** See {@link DiskCongestion#isWriting}. */
+  public boolean isDiskWriting() {
+    return congestion.isWriting(getNanos());
   }
 
   public boolean isReadStalled() {

@@ -37,7 +37,7 @@ public final class WriteQueue {
     OTHER
   }
 
-  private record Operation(DiskAction action, Kind kind, Runnable onDone) {}
+  private record Operation(DiskAction action, Kind kind, int byteCount, Runnable onDone) {}
 
   public WriteQueue(StoreTasks tasks, Executor threads) {
     this.tasks = tasks;
@@ -54,12 +54,12 @@ public final class WriteQueue {
   }
 
   public void submit(DiskAction action, Runnable onDone) {
-    addOperation(new Operation(action, Kind.OTHER, onDone));
+    addOperation(new Operation(action, Kind.OTHER, 0, onDone));
   }
 
   /** Submits one write without a sync, whose latency measures {@link DiskCongestion}. */
-  public void submitWrite(DiskAction write, Runnable onDone) {
-    addOperation(new Operation(write, Kind.WRITE, onDone));
+  public void submitWrite(DiskAction write, int byteCount, Runnable onDone) {
+    addOperation(new Operation(write, Kind.WRITE, byteCount, onDone));
   }
 
   /**
@@ -67,7 +67,7 @@ public final class WriteQueue {
    * dropped those writes, and would let a second sync succeed without them.
    */
   public void submitSync(DiskAction sync) {
-    addOperation(new Operation(sync, Kind.SYNC, () -> {}));
+    addOperation(new Operation(sync, Kind.SYNC, 0, () -> {}));
   }
 
   public boolean isStalled() {
@@ -111,7 +111,7 @@ public final class WriteQueue {
     }
     Operation operation = operations.remove();
     if (operation.kind() == Kind.WRITE) {
-      tasks.recordWrite(attemptNanos);
+      tasks.recordWrite(attemptNanos, operation.byteCount());
     }
     if (!operations.isEmpty()) {
       startAttempt();

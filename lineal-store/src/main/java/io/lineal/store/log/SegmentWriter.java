@@ -225,6 +225,7 @@ final class SegmentWriter {
     buffers.addSubmittedBytes(bytes.length);
     writes.submitWrite(
         () -> source.segment().getFile().write(source.fileOffset(), bytes, length),
+        length,
         () -> {
           onWritten.run();
           submittedBytes -= bytes.length;
