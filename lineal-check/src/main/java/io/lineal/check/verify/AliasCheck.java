@@ -1,5 +1,7 @@
 package io.lineal.check.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class AliasCheck {
     Map<String, Tenure> open = openTenuresByKey.computeIfAbsent(key, _ -> new HashMap<>());
     for (String alias : List.copyOf(open.keySet())) {
       if (!aliases.contains(alias)) {
-        open.remove(alias).dropped = call;
+        requireNonNull(open.remove(alias)).dropped = call;
       }
     }
     for (String alias : aliases) {
