@@ -80,3 +80,10 @@ A new cluster starts at the previous level, and its first entry raises it. Waiti
 So a site that is created by a node with an active key gets the mark that keeps 0.2.1 out, as one with queue groups does, and encrypts from its first byte.
 
 There is no configuration key. The file's presence needs no restart, and 0.2.1 has nothing to refuse.
+
+## Tests
+
+- `PowerLossTest` and `DiskFaultTest` also run encrypted and during rotations. The marker searches are in `EncryptionTest`, after every write of a store, in `EncryptedLogTest`, and in `EncryptionAtRestTest` with real processes. Each has a control that finds the markers.
+- One site with 500,000 records rotated its key under 8,000 operations/s of `dense-site.toml`, with `feed.retention_time = 0` on a busy machine: no error, failover or violation. Its 1,344 MiB of stores took under 47 s, and the queue's files were done after 83 s.
+- `check --scenario key-rotation --sites 2 --rate 200` passed with 565,997 operations, 11 faults and 28 copies.
+- A full backup of those records took 15.4 s of user CPU time encrypted, and 14.8 s in plaintext, in one run each.

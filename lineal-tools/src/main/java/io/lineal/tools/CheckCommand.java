@@ -219,7 +219,16 @@ final class CheckCommand implements Callable<Integer>, JvmOptionsProvider {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
     return new ClusterOptions(
-        null, true, siteCount, null, null, null, partitionCount, basePort, allSettings, secure);
+        null,
+        true,
+        siteCount,
+        null,
+        null,
+        null,
+        partitionCount,
+        basePort,
+        allSettings,
+        secure || scenario == Scenario.KEY_ROTATION);
   }
 
   private void checkRange(String option, int value, int max) {

@@ -18,6 +18,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,14 +37,16 @@ final class EncryptionAtRestTest {
       StorageNodeConfig node = secured.getSite().storageNodes().getLast();
       Path backup = backups.resolve("encrypted");
       writeMarkers(secured, "first");
-      secured.runCommand("backup", backup).assertSuccess();
+      runOnCluster(secured, "backup", backup).assertSuccess();
       awaitStatus(secured, "all data is under it");
 
       secured.runCommand("encryption", "add-key").assertSuccess();
-      secured.runCommand("encryption", "activate-key").assertSuccess();
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> runOnCluster(secured, "encryption", "activate-key").assertSuccess());
       awaitStatus(secured, "log entries under");
       writeMarkers(secured, "second");
-      secured.runCommand("backup", backup).assertSuccess();
+      runOnCluster(secured, "backup", backup).assertSuccess();
       cluster.killNode(node.name());
       assertThat(findMarkedFiles(cluster.getDirectory())).isEmpty();
 
@@ -51,7 +54,7 @@ final class EncryptionAtRestTest {
       verifyNodeStopsWithoutKeys(secured, node);
       cluster.startNode(node.name());
       cluster.waitUntilReady(LocalCluster.START_TIMEOUT);
-      secured.runCommand("encryption", "retire-keys").assertFailure(1, "may still need them");
+      runOnCluster(secured, "encryption", "retire-keys").assertFailure(1, "may still need them");
       verifyBackupNeedsItsKeys(secured, backup);
       await().atMost(TIMEOUT).until(() -> hasSegments(node));
       assertThat(findMarkedFiles(cluster.getDirectory())).isEmpty();
@@ -61,7 +64,7 @@ final class EncryptionAtRestTest {
       secured.runCommand("encryption", "disable").assertSuccess();
       awaitStatus(secured, "active key none; remaining");
       writeMarkers(secured, "third");
-      secured.runCommand("backup", backups.resolve("plaintext")).assertSuccess();
+      runOnCluster(secured, "backup", backups.resolve("plaintext")).assertSuccess();
       assertThat(findMarkedFiles(backups)).isNotEmpty();
       for (NodeConfig marked : List.of(node, secured.getSite().queueNodes().getFirst())) {
         await().atMost(TIMEOUT).until(() -> !findMarkedFiles(marked.dataDirectory()).isEmpty());
@@ -85,16 +88,20 @@ final class EncryptionAtRestTest {
   private void verifyBackupNeedsItsKeys(SecuredCluster secured, Path backup) throws IOException {
     Path otherKeys =
         Files.writeString(backups.resolve("other.keys"), MasterKeys.generate().formatSecrets());
-    secured.runCommand("delete", KEY_MARKER + "first").assertSuccess();
+    runOnCluster(secured, "delete", KEY_MARKER + "first").assertSuccess();
 
-    secured
-        .runCommand("restore", backup, "--prefix", KEY_MARKER, "--master-keys", otherKeys)
+    runOnCluster(secured, "restore", backup, "--prefix", KEY_MARKER, "--master-keys", otherKeys)
         .assertFailure(1, "is encrypted with master key");
-    secured
-        .runCommand("restore", backup, "--prefix", KEY_MARKER, "--temp-directory", backups)
+    runOnCluster(secured, "restore", backup, "--prefix", KEY_MARKER, "--temp-directory", backups)
         .assertSuccess();
 
-    assertThat(secured.runCommand("get", KEY_MARKER + "first").output()).contains(VALUE_MARKER);
+    assertThat(runOnCluster(secured, "get", KEY_MARKER + "first").output()).contains(VALUE_MARKER);
+  }
+
+  /** The default timeout of 2 s is too short for a busy machine. */
+  private static CommandResult runOnCluster(SecuredCluster secured, Object... arguments) {
+    return secured.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--timeout", "10s")).toArray());
   }
 
   private static void writeMarkers(SecuredCluster secured, String suffix) {

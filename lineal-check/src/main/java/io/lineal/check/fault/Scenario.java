@@ -28,6 +28,9 @@ public enum Scenario {
   OLD_DISK(
       "Rolls a queue node back, then wipes another; then the same for storage nodes",
       NodeScenarios::rollBackDisks),
+  KEY_ROTATION(
+      "Kills, freezes, wipes and rolls back nodes while master keys rotate; implies --secure",
+      KeyRotationScenario::runRound),
   LINK_DOWN("Cuts one link, and expects replication to go around it", WanScenarios::cutLink),
   INTERRUPTED_COPY(
       "Kills the source of a checkpoint copy, kills its receiver, and cuts its link",
