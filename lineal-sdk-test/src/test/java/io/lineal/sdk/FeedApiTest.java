@@ -19,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -129,7 +130,25 @@ final class FeedApiTest {
         .anyMatch(text -> text.endsWith("\u00ff"))
         .noneMatch(text -> text.contains("concealed"));
     assertThat(getCode(writer, "", "")).isEqualTo("forbidden");
+    waitForAuditLine("\"action\":\"feed\",\"allowed\":true,\"identity\":\"reader\"");
+    waitForAuditLine("\"action\":\"feed\",\"allowed\":false,\"identity\":\"writer\"");
     writeRecords("concealed", 12, "");
+  }
+
+  private static void waitForAuditLine(String expected) {
+    Path directory = SharedCluster.listNodes(0).getFirst().dataDirectory().resolve("audit");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> {
+              StringBuilder text = new StringBuilder();
+              try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.jsonl")) {
+                for (Path file : files) {
+                  text.append(Files.readString(file));
+                }
+              }
+              assertThat(text).contains(expected);
+            });
   }
 
   @Test
