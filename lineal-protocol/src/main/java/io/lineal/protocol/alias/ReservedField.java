@@ -43,9 +43,24 @@ public enum ReservedField {
     return field.compareName(name, 0, name.length) == 0;
   }
 
-  /** Returns true if the valid fields at {@code offset}, which may be no bytes, have this one. */
+  /**
+   * Returns true if the fields at {@code offset} have this one. Malformed ones cause no failure.
+   */
   public boolean isIn(byte[] bytes, int offset) {
-    return findField(bytes, offset) != null;
+    int nameOffset = offset + FieldsFormat.HEADER_BYTES + FieldsFormat.ENTRY_HEADER_BYTES;
+    int count = nameOffset < bytes.length ? FieldsFormat.getCount(bytes, offset) : 0;
+    for (; count > 0 && nameOffset < bytes.length; count--) {
+      int nameLength = Bytes.getUnsignedShort(bytes, nameOffset - FieldsFormat.ENTRY_HEADER_BYTES);
+      int endOffset = nameOffset + nameLength;
+      if ((nameLength > 0 && bytes[nameOffset] != 0) || endOffset > bytes.length) {
+        return false;
+      }
+      if (Arrays.equals(bytes, nameOffset, endOffset, name, 0, name.length)) {
+        return true;
+      }
+      nameOffset = endOffset + FieldsFormat.ENTRY_HEADER_BYTES;
+    }
+    return false;
   }
 
   /** Returns true if the fields of a record, at {@code offset}, have a reserved one. */
@@ -86,19 +101,13 @@ public enum ReservedField {
   }
 
   @Nullable FieldCursor findField(byte[] bytes, int offset) {
-    if (bytes.length <= offset || FieldsFormat.getCount(bytes, offset) == 0) {
+    if (!isIn(bytes, offset)) {
       return null;
     }
-    int entryOffset = offset + FieldsFormat.HEADER_BYTES;
-    if (Bytes.getUnsignedShort(bytes, entryOffset) > 0
-        && bytes[entryOffset + FieldsFormat.ENTRY_HEADER_BYTES] != 0) {
-      return null;
+    FieldCursor field = new FieldCursor(bytes, offset);
+    while (field.next() && !isAt(field)) {
+      // The loop ends at this field.
     }
-    for (FieldCursor field = new FieldCursor(bytes, offset); field.next(); ) {
-      if (isAt(field)) {
-        return field;
-      }
-    }
-    return null;
+    return field;
   }
 }
