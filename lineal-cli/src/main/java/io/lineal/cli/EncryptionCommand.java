@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import io.lineal.admin.Json;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
@@ -7,17 +8,23 @@ import io.lineal.encryption.MasterKey;
 import io.lineal.encryption.MasterKeyFile;
 import io.lineal.encryption.MasterKeys;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.alias.Aliases;
 import io.lineal.security.SecurityAdmin;
 import io.lineal.security.SecurityDirectory;
+import io.lineal.security.audit.KeyDigester;
 import io.lineal.transfer.load.RestoreAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -105,6 +112,39 @@ final class EncryptionCommand {
       }
       saveKeys(admin, file, new MasterKeys(keys.keys(), null), "disabled encryption");
     }
+  }
+
+  private record KeyDigest(String key, String masterKey, String keyHmac) {}
+
+  @Command(
+      name = "hash-keys",
+      description =
+          "Prints what stands for record keys in the audit log, under each current or retired master key.")
+  void hashKeys(
+      @Mixin SecurityTarget target,
+      @Option(names = "--aliases", description = "The arguments are aliases.") boolean areAliases,
+      @Parameters(paramLabel = "KEY", arity = "1..*", description = "The keys of records.")
+          List<String> keys)
+      throws IOException {
+    SecurityDirectory directory = getDirectory(target.readConfig());
+    MasterKeys masterKeys =
+        directory
+            .getMasterKeyFile()
+            .readKeys()
+            .withKeys(directory.getRetiredKeyFile().readKeys().keys());
+    if (masterKeys.keys().isEmpty()) {
+      throw new IOException(directory.getMasterKeyFile() + " does not exist");
+    }
+    List<KeyDigest> digests = new ArrayList<>();
+    for (MasterKey masterKey : masterKeys.keys()) {
+      KeyDigester digester = new KeyDigester(masterKey);
+      for (String text : keys) {
+        Key key = areAliases ? Aliases.createEntryKey(text) : Key.of(text);
+        digests.add(new KeyDigest(text, masterKey.toString(), digester.computeDigest(key)));
+      }
+    }
+    Json.print(spec.commandLine().getOut(), Map.of("digests", digests));
+    spec.commandLine().getOut().flush();
   }
 
   private static List<String> findUses(SiteOverview site, List<MasterKey> keys) {

@@ -6,6 +6,7 @@ import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.encryption.Keyring;
 import io.lineal.files.PrivateFiles;
 import io.lineal.net.HostResolver;
 import io.lineal.queue.QueueNode;
@@ -119,7 +120,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
                   self.dataDirectory(),
                   config.settings().getMaxFileAge(),
                   security.loadTls(config, self)));
-      security.startAuditLog(config, self);
+      security.startAuditLog(config, self, Keyring.createEmpty()); // Its events have no keys.
       ServerLifecycle.closeAtExit(() -> closeQueueNode(node, security), Duration.ZERO);
       try (QueueHttpServer _ =
           self.findHttpAddress().isEmpty()

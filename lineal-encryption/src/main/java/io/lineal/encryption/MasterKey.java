@@ -20,17 +20,22 @@ public final class MasterKey {
   public static final long NO_KEY_ID = 0;
 
   private static final String WRAP_ALGORITHM = "AES/KW/NoPadding";
-  private static final String ID_ALGORITHM = "HmacSHA256";
+  private static final String DERIVATION_ALGORITHM = "HmacSHA256";
 
   private final SecretKey secret;
   private final long id;
 
   private MasterKey(SecretKey secret) {
     this.secret = secret;
+    id = ByteBuffer.wrap(deriveSecret("Lineal master key ID")).getLong() | 1;
+  }
+
+  /** Returns 32 bytes that reveal neither this key nor the result for another {@code purpose}. */
+  public byte[] deriveSecret(String purpose) {
     try {
-      Mac mac = Mac.getInstance(ID_ALGORITHM);
-      mac.init(new SecretKeySpec(secret.getEncoded(), ID_ALGORITHM));
-      id = ByteBuffer.wrap(mac.doFinal("Lineal master key ID".getBytes(US_ASCII))).getLong() | 1;
+      Mac mac = Mac.getInstance(DERIVATION_ALGORITHM);
+      mac.init(new SecretKeySpec(secret.getEncoded(), DERIVATION_ALGORITHM));
+      return mac.doFinal(purpose.getBytes(US_ASCII));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.encryption.Keyring;
 import io.lineal.security.audit.FileAuditLog;
 import java.io.IOException;
 import java.util.Optional;
@@ -58,13 +59,13 @@ public final class SecurityLoader implements AutoCloseable {
   }
 
   /** Starts to write the audit log of a secured node, once it has locked its data directory. */
-  public void startAuditLog(ClusterConfig config, NodeConfig node) {
+  public void startAuditLog(ClusterConfig config, NodeConfig node, Keyring keyring) {
     if (config.securityDirectory().isPresent()) {
       auditLog.startWriting(
           node.dataDirectory().resolve(FileAuditLog.DIRECTORY_NAME),
           node.name(),
           config.settings().auditStreamBytes(),
-          null);
+          keyring);
     }
   }
 

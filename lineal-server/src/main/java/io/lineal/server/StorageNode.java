@@ -133,7 +133,7 @@ public final class StorageNode implements AutoCloseable {
     Keyring keyring = encryption.getKeyring();
     var _ = keyring.getMissingKey().thenAccept(termination::completeExceptionally);
     DataDirectory directory = resources.add(DataDirectory.open(config, self));
-    loader.startAuditLog(config, self);
+    loader.startAuditLog(config, self, keyring);
     StoreEngine stores =
         resources.add(
             new StoreEngine(

@@ -318,7 +318,9 @@ final class AccessRightsTest {
     assertStatus(200, secured.readAdminToken(), "POST /v1/move/moved?site=us-west", "");
     for (String detail : List.of("'master_site=1'", "'master_site=0'")) {
       secured.waitForAuditLine(
-          "'action':'move','allowed':true,'identity':'admin'", "'key':'moved'", detail);
+          "'action':'move','allowed':true,'identity':'admin'",
+          secured.formatAuditKey("moved"),
+          detail);
     }
     assertThat(secured.readLog(secured.getNode()) + secured.readAuditLogs())
         .doesNotContain(reader, SECRET);
@@ -327,6 +329,44 @@ final class AccessRightsTest {
         .contains("added identity reader")
         .doesNotContain(reader);
     assertThat(Files.readString(directory.getIdentityFile())).doesNotContain(reader);
+  }
+
+  @Test
+  void auditLogHasTheRequestsOfEveryInterface() throws IOException {
+    String token =
+        secured.addIdentity(
+            "audited", "--rights", "read,write", "--allow-fields", "name", "--audit-access");
+    String key = secured.formatAuditKey("user");
+
+    try (LinealClient client = secured.createBuilder(token).connect()) {
+      assertThat(client.get("user").toMap()).containsOnlyKeys("name");
+      assertThatThrownBy(() -> client.write("user", Write.update(Map.of("password", SECRET))))
+          .hasMessageContaining("cannot change the field password");
+      var _ = client.scanAsync(ScanPosition.atSlot(KEY.getSlot()), 100).join();
+    }
+    assertThatThrownBy(() -> secured.createBuilder(SECRET).connect())
+        .hasMessageContaining("unknown");
+    assertThat(secured.sendHttp("Bearer " + token, "GET /v1/records/user", ""))
+        .contains("Ada")
+        .doesNotContain("password");
+    assertStatus(403, token, "DELETE /v1/records/user", "");
+    assertStatus(200, token, "GET /v1/records", "");
+    assertStatus(401, SECRET, "GET /v1/records", "");
+    assertThat(
+            secured.sendRedis(
+                "AUTH " + SECRET, "AUTH " + token, "HGETALL user", "EXPIRE user 1", "SCAN 0"))
+        .contains("Ada")
+        .doesNotContain("password");
+
+    for (String name : List.of("native", "http", "redis")) {
+      String sender = "'identity':'audited','interface':'" + name + "','address':'127.0.0.1'";
+      secured.waitForAuditLine("'action':'read','allowed':true", sender, key);
+      secured.waitForAuditLine("'reason':'hidden_field'", sender, key);
+      secured.waitForAuditLine("'action':'scan','allowed':true", sender);
+      secured.waitForAuditLine("'reason':'unknown_token'", "'interface':'" + name + "'");
+    }
+    secured.waitForAuditLine("'action':'scan'", "'identity':'audited'", "'record_count':");
+    assertThat(secured.readAuditLogs()).doesNotContain(SECRET, token, "Ada", "\"key\"");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.cluster.ClusterOptions;
@@ -107,6 +108,12 @@ final class SecuredCluster implements AutoCloseable {
       }
     }
     return lines.toString();
+  }
+
+  /** Returns the member of an audit line that stands for {@code key}. */
+  String formatAuditKey(String key) throws IOException {
+    JsonNode digests = runCommand("encryption", "hash-keys", key).parseJson();
+    return "'key_hmac':'" + digests.findValue("key_hmac").asText() + "'";
   }
 
   /** Waits for an audit line with {@code members}, which are JSON with single quotes. */

@@ -2,6 +2,7 @@ package io.lineal.security.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.encryption.Keyring;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,11 +45,10 @@ public final class FileAuditLog implements AuditLog, AutoCloseable {
    * Starts the thread. The process must have locked the parent of {@code directory}.
    *
    * @param maxStreamBytes the disk space of each stream
-   * @param keyDigester null if the lines may contain keys
+   * @param keyring while it has an active key, the lines contain digests instead of keys
    */
-  public void startWriting(
-      Path directory, String nodeName, long maxStreamBytes, @Nullable KeyDigester keyDigester) {
-    LineEncoder encoder = new LineEncoder(nodeName, keyDigester);
+  public void startWriting(Path directory, String nodeName, long maxStreamBytes, Keyring keyring) {
+    LineEncoder encoder = new LineEncoder(nodeName, keyring);
     Map<AuditStream, StreamWriter> writers = new EnumMap<>(AuditStream.class);
     buffers.forEach(
         (stream, buffer) ->

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.Key;
 import io.lineal.status.KeyText;
 import io.netty.util.NetUtil;
@@ -30,14 +32,15 @@ final class LineEncoder {
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private final String nodeName;
-  private final @Nullable KeyDigester keyDigester;
+  private final Keyring keyring;
+  private @Nullable KeyDigester keyDigester;
   private long formattedMillis = Long.MIN_VALUE;
   private String formattedTime = "";
 
-  /** With a null {@code keyDigester}, the lines contain the keys themselves. */
-  LineEncoder(String nodeName, @Nullable KeyDigester keyDigester) {
+  /** While {@code keyring} has an active key, the lines contain digests instead of keys. */
+  LineEncoder(String nodeName, Keyring keyring) {
     this.nodeName = nodeName;
-    this.keyDigester = keyDigester;
+    this.keyring = keyring;
   }
 
   byte[] encodeLines(List<AuditLine> lines) throws IOException {
@@ -83,7 +86,12 @@ final class LineEncoder {
   }
 
   private void writeKey(JsonGenerator json, Key key) throws IOException {
-    if (keyDigester != null) {
+    MasterKey masterKey = keyring.getCurrentKeys().activeKey();
+    if (masterKey != null) {
+      if (keyDigester == null || keyDigester.getMasterKey().getId() != masterKey.getId()) {
+        keyDigester = new KeyDigester(masterKey);
+      }
+      json.writeStringField("master_key", masterKey.toString());
       json.writeStringField("key_hmac", keyDigester.computeDigest(key));
       return;
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.encryption.Keyring;
+import io.lineal.encryption.MasterKeyFile;
 import io.lineal.protocol.Key;
 import io.lineal.status.KeyText;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +64,7 @@ final class AuditLogTest {
           Key.of(String.join("", random.ints(8, 0, pieces.size()).mapToObj(pieces::get).toList())));
     }
 
-    try (FileAuditLog log = startLog(null)) {
+    try (FileAuditLog log = startLog()) {
       keys.forEach(key -> log.addEvent(createEvent(AuditStream.ACCESS, 1, key)));
     }
 
@@ -78,7 +81,7 @@ final class AuditLogTest {
     int floodCount = 100_000;
     AuditEvent scan = createEvent(AuditStream.BULK, 1, null);
     Key key = Key.of("k".repeat(200));
-    try (FileAuditLog log = startLog(null)) {
+    try (FileAuditLog log = startLog()) {
       log.addEvent(scan);
       IntStream.range(0, floodCount)
           .parallel()
@@ -161,29 +164,42 @@ final class AuditLogTest {
     assertThat(buffer.takeEvents(10)).map(AuditLine::timeMillis).containsExactly(0L, 399_000L);
   }
 
+  /** The expected values are from Python's hmac module. Archived logs depend on them. */
   @Test
-  void digestReplacesTheKey() throws IOException {
-    byte[] secret = "Jefe".getBytes(US_ASCII);
-    try (FileAuditLog log = startLog(new KeyDigester(secret))) {
-      log.addEvent(createEvent(AuditStream.DENIED, 1, Key.of("what do ya want for nothing?")));
-    }
+  void digestReplacesTheKeyWhileAMasterKeyIsActive() throws IOException {
+    MasterKeyFile file = new MasterKeyFile(root.resolve("master.keys"));
+    Keyring keyring = Keyring.load(file);
+    LineEncoder encoder = new LineEncoder("a", keyring);
+    List<AuditLine> lines =
+        List.of(new AuditLine.Single(createEvent(AuditStream.DENIED, 1, Key.of("ada")), 0));
+    assertThat(encoder.encodeLines(lines)).asString(US_ASCII).contains("\"key\":\"ada\"");
 
-    JsonNode line = readLines("denied").getFirst();
-    assertThat(line.has("key")).isFalse();
-    // RFC 4231, test case 2.
-    assertThat(line.get("key_hmac").asText()).isEqualTo("5bdcc146bf60754e6a042426089575c7");
+    Map<String, String> digestsByMasterKey =
+        Map.of(
+            "A".repeat(43) + "=",
+            "c921f187375bd5c27b477f7e767cb92e",
+            "AQEB".repeat(10) + "AQE=",
+            "de6ab20f39de026691350da7b523f9d3");
+    for (Map.Entry<String, String> entry : digestsByMasterKey.entrySet()) {
+      Files.writeString(file.path(), entry.getKey());
+      keyring.reload();
+
+      JsonNode line = JSON.readTree(encoder.encodeLines(lines));
+      assertThat(line.has("key")).isFalse();
+      assertThat(line.get("key_hmac").asText()).isEqualTo(entry.getValue());
+    }
   }
 
-  private FileAuditLog startLog(@Nullable KeyDigester digester) {
+  private FileAuditLog startLog() {
     FileAuditLog log = new FileAuditLog();
-    log.startWriting(root.resolve("audit"), "a", MAX_STREAM_BYTES, digester);
+    log.startWriting(root.resolve("audit"), "a", MAX_STREAM_BYTES, Keyring.createEmpty());
     return log;
   }
 
   private StreamWriter createWriter(long maxBytes) {
     return new StreamWriter(
         buffer,
-        new LineEncoder("a", null),
+        new LineEncoder("a", Keyring.createEmpty()),
         new RotatingFile(root.resolve("audit"), "access", maxBytes, _ -> {}));
   }
 
