@@ -29,6 +29,9 @@ public interface PacedLoop {
    */
   void setReplyAwaited(boolean awaited);
 
+  /** Reports how long recent replies took. The loop does not wait for slow ones. */
+  default void recordRoundTrip(long meanNanos) {}
+
   /** Returns a loop that is never paced, and passes its tasks to {@code executor}. */
   static PacedLoop createUnpaced(Executor executor) {
     return new PacedLoop() {

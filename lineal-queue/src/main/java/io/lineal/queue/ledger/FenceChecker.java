@@ -52,6 +52,9 @@ public final class FenceChecker {
   /** Never reused, so that a late reply cannot confirm a later caller. */
   private long lastRound;
 
+  /** The round whose votes {@link #retryDelay} times. Later ones may be in flight too. */
+  private long timedRound;
+
   private long requestedRound;
   private boolean cycleTaskQueued;
   private boolean ticking;
@@ -121,7 +124,16 @@ public final class FenceChecker {
     if (retryTimer == null) {
       sendRound(false);
     } else if (requestedRound > lastRound) {
+      sendOverlappingRound();
+    }
+  }
+
+  /** A round trip that is always longer than a cycle is no reason to ask all nodes. */
+  private void sendOverlappingRound() {
+    if (retryDelay.isLate(network.getNanos())) {
       retryRound();
+    } else if (trySendRequests(false)) {
+      retryDelay.recordOverlappingRound(network.getNanos());
     }
   }
 
@@ -140,10 +152,19 @@ public final class FenceChecker {
   }
 
   private void sendRound(boolean asksAllNodes) {
+    if (trySendRequests(asksAllNodes)) {
+      timedRound = asksAllNodes ? timedRound : lastRound;
+      retryDelay.recordRound(network.getNanos(), asksAllNodes);
+      awaitVotes(retryDelay.getDelay());
+    }
+  }
+
+  /** Returns false if no caller needs a round. */
+  private boolean trySendRequests(boolean asksAllNodes) {
     awaitingChecks.removeIf(check -> check.getAwaitedRound() == Long.MAX_VALUE);
     if (awaitingChecks.isEmpty()) {
       stopAwaitingVotes();
-      return;
+      return false;
     }
     lastRound++;
     for (Voter voter : voters) {
@@ -159,8 +180,7 @@ public final class FenceChecker {
         voter.link().trySend(createRequest(voter.askedChecks()));
       }
     }
-    retryDelay.recordRound(network.getNanos(), asksAllNodes);
-    awaitVotes(retryDelay.getDelay());
+    return true;
   }
 
   private void addRequests(FenceCheck check, boolean asksAllNodes) {
@@ -209,8 +229,15 @@ public final class FenceChecker {
       }
     }
     long awaitedRound = getAwaitedRound();
-    if (retryTimer != null && awaitedRound > lastRound) {
-      retryDelay.recordConfirmation(network.getNanos());
+    if (retryTimer == null || awaitedRound <= (loop.isPaced() ? timedRound : lastRound)) {
+      return;
+    }
+    retryDelay.recordConfirmation(network.getNanos());
+    loop.recordRoundTrip(retryDelay.getMeanRoundTripNanos());
+    if (awaitedRound <= lastRound) {
+      timedRound = lastRound;
+      awaitVotes(retryDelay.getDelay());
+    } else {
       stopAwaitingVotes();
       if (awaitedRound != Long.MAX_VALUE) {
         queueCycleTask();

@@ -23,17 +23,32 @@ final class RetryDelay {
     sentNanos = nowNanos;
   }
 
+  /** Records a round that is sent while an earlier one is timed. */
+  void recordOverlappingRound(long nowNanos) {
+    sentNanos = nowNanos;
+  }
+
+  /** Returns true if the timed round has taken longer than the first delay. */
+  boolean isLate(long nowNanos) {
+    return nowNanos - firstSentNanos >= getFirstDelayNanos();
+  }
+
+  long getMeanRoundTripNanos() {
+    return meanRoundTripNanos;
+  }
+
   /** Doubles the delay, so that it comes to exceed any round trip. */
   void recordRetry() {
     delayNanos = Math.min(2 * delayNanos, MAX_NANOS);
   }
 
-  /** Records that every caller of the rounds that were sent has been confirmed. */
+  /** Records that the timed round is confirmed. The last round that was sent is timed next. */
   void recordConfirmation(long nowNanos) {
     // The bound keeps one stall from delaying the retries of many later rounds.
     long roundTripNanos = Math.min(nowNanos - firstSentNanos, 2 * getFirstDelayNanos());
     meanRoundTripNanos += (roundTripNanos - meanRoundTripNanos) / 16;
     delayNanos = getFirstDelayNanos();
+    firstSentNanos = sentNanos;
   }
 
   private long getFirstDelayNanos() {

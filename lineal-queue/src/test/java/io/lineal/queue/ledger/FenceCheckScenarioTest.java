@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.queue.journal.EntryAddress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard's fence checks on three nodes, in simulated time. A message takes up to 2 ms. */
 final class FenceCheckScenarioTest {
@@ -78,6 +82,43 @@ final class FenceCheckScenarioTest {
     }
 
     assertThat(countRequests() - requestCount).isBetween(200L, 210L);
+  }
+
+  /** Adds a caller in each of 1,000 cycles, and returns the longest wait among them. */
+  private long runPacedCallers(FenceCheck check) {
+    network.isAlwaysPaced = true;
+    List<Long> waits = new ArrayList<>();
+    for (int count = 0; count < 1000; count++) {
+      long startTime = simulation.getTime();
+      check.addWaiter(() -> waits.add(simulation.getTime() - startTime));
+      simulation.runFor(SimulatedNetwork.CYCLE_NANOS / 1000);
+    }
+    assertThat(simulation.runUntil(() -> waits.size() == 1000, SECOND)).isTrue();
+    return Collections.max(waits);
+  }
+
+  @Test
+  void asksOnlyAMajorityAlthoughTheRoundTripExceedsACycle() {
+    FenceCheck check = createCheck(0, 1, 2);
+    runPacedCallers(check);
+    long requestCount = countRequests();
+
+    assertThat(runPacedCallers(check)).isLessThan(5 * MILLISECOND);
+
+    assertThat(countRequests() - requestCount).isBetween(2000L, 2100L);
+    assertThat(Duration.ofNanos(network.meanRoundTripNanos))
+        .isBetween(Duration.ofMillis(2), Duration.ofMillis(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replacesASilentNodeWhileRoundsOverlap(int silentIndex) {
+    FenceCheck check = createCheck(0, 1, 2);
+    runPacedCallers(check);
+    stopSilently(simulation.nodes.get(silentIndex));
+
+    assertThat(runPacedCallers(check)).isLessThan(12 * MILLISECOND);
+    assertThat(runPacedCallers(check)).isLessThan(5 * MILLISECOND);
   }
 
   @Test

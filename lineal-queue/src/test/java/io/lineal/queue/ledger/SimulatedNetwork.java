@@ -29,10 +29,13 @@ import org.jspecify.annotations.Nullable;
  * wrong node, it loses, repeats and reorders messages.
  */
 final class SimulatedNetwork implements Network, PacedLoop {
-  private static final long CYCLE_NANOS = MICROSECONDS.toNanos(700);
+  static final long CYCLE_NANOS = MICROSECONDS.toNanos(700);
   private static final UnpooledByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
 
   private final Simulation simulation;
+
+  boolean isAlwaysPaced;
+  long meanRoundTripNanos;
 
   /** The events that are due while the client is frozen, or null while it runs. */
   private @Nullable List<Runnable> heldEvents;
@@ -131,10 +134,10 @@ final class SimulatedNetwork implements Network, PacedLoop {
     return this;
   }
 
-  /** The loop is paced for ten cycles at a time. */
+  /** Unless {@link #isAlwaysPaced}, the loop is paced for ten cycles at a time. */
   @Override
   public boolean isPaced() {
-    return simulation.pacesLoops && getNanos() / (10 * CYCLE_NANOS) % 2 == 0;
+    return isAlwaysPaced || (simulation.pacesLoops && getNanos() / (10 * CYCLE_NANOS) % 2 == 0);
   }
 
   @Override
@@ -144,6 +147,11 @@ final class SimulatedNetwork implements Network, PacedLoop {
 
   @Override
   public void setReplyAwaited(boolean awaited) {}
+
+  @Override
+  public void recordRoundTrip(long meanNanos) {
+    meanRoundTripNanos = meanNanos;
+  }
 
   private final class SimulatedConnection implements Connection {
     private final SimulatedNode node;

@@ -28,9 +28,6 @@ import java.util.function.Supplier;
  */
 public final class Shard extends SingleThreadIoEventLoop
     implements BackgroundQueue.Loop, FairScheduler.Owner, PacedLoop {
-  /** The shortest time between two writes of an output that tolerates delay. */
-  private static final long DELAYED_FLUSH_NANOS = Duration.ofMillis(2).toNanos();
-
   /** Shorter than the default, so that a shard preempts compilers (journal/cpu-placement.md). */
   private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
@@ -49,7 +46,7 @@ public final class Shard extends SingleThreadIoEventLoop
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
   private final BackgroundQueue backgroundTasks = new BackgroundQueue(this);
-  private final long cycleNanos;
+  private final CycleLength cycleLength;
   private long nextCycleNanos = System.nanoTime();
   private long pollNanos = nextCycleNanos;
   private long delayedFlushNanos = nextCycleNanos;
@@ -77,7 +74,7 @@ public final class Shard extends SingleThreadIoEventLoop
   Shard(String threadName, Duration batchInterval, PacingPolicy policy) {
     super(null, new DefaultThreadFactory(threadName), Sockets.createIoHandlerFactory());
     this.policy = policy;
-    this.cycleNanos = batchInterval.toNanos();
+    this.cycleLength = new CycleLength(batchInterval);
     var _ = terminationFuture().addListener(_ -> chunks.releaseChunks());
   }
 
@@ -222,6 +219,15 @@ public final class Shard extends SingleThreadIoEventLoop
   }
 
   @Override
+  public void recordRoundTrip(long meanNanos) {
+    cycleLength.recordRoundTrip(meanNanos, pollNanos);
+  }
+
+  private boolean isAwaitingReply() {
+    return replyAwaited && cycleLength.shouldAwaitReplies();
+  }
+
+  @Override
   protected void run() {
     ThreadScheduling.setTimeSlice(TIME_SLICE);
     super.run();
@@ -229,10 +235,10 @@ public final class Shard extends SingleThreadIoEventLoop
 
   @Override
   protected int runIo() {
-    paced = cycleNanos > 0 && policy.startPass(System.currentTimeMillis());
+    paced = !cycleLength.isZero() && policy.startPass(System.currentTimeMillis());
     if (paced) {
       long nowNanos = System.nanoTime();
-      if (!replyAwaited && !hasTasks() && nowNanos - nextCycleNanos < 0) {
+      if (!isAwaitingReply() && !hasTasks() && nowNanos - nextCycleNanos < 0) {
         boolean hasExactTask = exactNanos - pollNanos > 0 && exactNanos - nextCycleNanos < 0;
         LockSupport.parkNanos((hasExactTask ? exactNanos : nextCycleNanos) - nowNanos);
         nowNanos = System.nanoTime();
@@ -240,7 +246,7 @@ public final class Shard extends SingleThreadIoEventLoop
       pollNanos = nowNanos;
       if (nowNanos - nextCycleNanos >= 0) {
         startsCycle = true;
-        nextCycleNanos = nowNanos + cycleNanos;
+        nextCycleNanos = nowNanos + cycleLength.startCycle(nowNanos);
       }
     }
     return super.runIo();
@@ -262,7 +268,7 @@ public final class Shard extends SingleThreadIoEventLoop
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
     runQueuedTasks(deferredTasks);
-    if (paced && replyArrived) {
+    if (paced && (replyArrived || !cycleLength.shouldAwaitReplies())) {
       // A reply reaches its readers in two steps. After a write between them, they would need
       // another.
       runQueuedTasks(deferredTasks);
@@ -276,7 +282,7 @@ public final class Shard extends SingleThreadIoEventLoop
       }
       flushDue = paced;
     }
-    if (!paced || replyAwaited) {
+    if (!paced || isAwaitingReply()) {
       return;
     }
     if (flushDue) {
@@ -291,7 +297,7 @@ public final class Shard extends SingleThreadIoEventLoop
     flushOutputs(unflushedOutputs);
     runQueuedTasks(lateTasks);
     flushOutputs(unflushedOutputs);
-    if (!paced || nextCycleNanos - delayedFlushNanos >= DELAYED_FLUSH_NANOS) {
+    if (!paced || nextCycleNanos - delayedFlushNanos >= cycleLength.getDelayedFlushNanos()) {
       delayedFlushNanos = nextCycleNanos;
       flushOutputs(delayedOutputs);
     }

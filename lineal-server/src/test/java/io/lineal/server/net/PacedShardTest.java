@@ -56,6 +56,19 @@ final class PacedShardTest {
   }
 
   @Test
+  void writesItsOutputIfRepliesAreTooSlowToAwait() throws IOException {
+    shard.execute(() -> shard.setReplyAwaited(true));
+    shard.runPeriodically(Duration.ofMillis(1), () -> shard.recordRoundTrip(9_000_000));
+    try (Socket socket = connectEcho(true)) {
+      for (int round = 0; round < 20; round++) {
+        byte[] frame = createFrames(1, 100);
+        sendBytes(socket, frame);
+        assertThat(socket.getInputStream().readNBytes(frame.length)).isEqualTo(frame);
+      }
+    }
+  }
+
+  @Test
   void runsACycleTaskWithoutAnyInput() {
     CompletableFuture<Boolean> paced = new CompletableFuture<>();
     shard.execute(() -> shard.runAtCycleStart(() -> paced.complete(shard.isPaced())));
