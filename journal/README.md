@@ -24,6 +24,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Health means progress](health.md)
 - [One design for admission and scheduling](admission.md)
 - [Slow machines, hedged reads, and load that looked like a slow disk](slow-machines.md)
+- [Jitter is not overload](jitter.md)
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
 - [Overload between sites](forwarded-overload.md)

@@ -20,7 +20,7 @@ Work waits in three places, and each has one mechanism.
 Limits on memory remain, as a last resort. They are pooled per shard (`SharedPool`), with a guaranteed part for each leader.
 
 Every queue follows one rule. A burst cannot be told from the start of an overload, so it is admitted. Only when requests keep arriving behind a queue that advances too slowly does the queue become short.
-**The price is the onset:** for the first second or two of an overload, accepted requests wait up to about 0.5 s.
+**The price is the onset:** for the first second or two of an overload, accepted requests wait up to about 0.5 s. [Jitter](jitter.md) has since made the client's onset longer.
 
 ## Sharing the thread
 
@@ -107,7 +107,7 @@ Three small sites shared a simulated disk: a preloaded library delayed every wri
 - In the first case the new build committed 439,000 writes in all and the old one 497,000, its unknown ones included. The disk was saturated in both. I suspect that the old build's long queues won more of it from the background writers.
 - The imports' larger share halved the lag at the end of the 12 s, from 5.4 to 2.7 s, but it was still growing. Five seconds after the disk's recovery, all latencies were normal.
 - **The last case is not solved.** Each journal gets under 1 MB/s, so one batch takes over 2 s, the writer fails, and reads fail during the failover. A window cannot prevent that, because the first batch is in flight before any slow sample.
-  The remedy is for a leader to stay while its queue nodes answer and no other node would do better.
+  The writer now waits 10 s while a majority of its queue nodes answers, because a successor's fence needs the same disks. `LedgerScenarioTest` shows that with syncs of 3 s; I did not repeat the real run.
 
 ## Quotas
 

@@ -3,3 +3,82 @@
 ## Problem
 
 In [the first multi-host run](first-multihost-run.md), 1.4 to 2.6% of the requests were refused without a fault, and leaders moved for stalls of 2 to 7 ms.
+[The admission design](admission.md) and [the slow-node rule](slow-machines.md) had been tuned on one machine, where a round trip takes 0.1 ms.
+
+## Finding the cause
+
+No counter said which of 14 limits had refused. An `OVERLOADED` reply now has the cause in its affected count, which older clients ignore. That also carries it back from a remote master, which counters at each limit would not.
+
+The timelines had already pointed at the client. Refusals hit one generator at a time, while the others' requests to the same nodes succeeded. Each episode began with one bare exchange of 350 to 590 ms at that generator,
+and went on for up to 20 s at a median read latency of 14 to 34 ms. In a later run on 5 sites, the counters gave 93% of the refusals to `client_throttle`.
+
+| Fault of the throttle | Effect |
+| --- | --- |
+| One backlog of 250 ms started an overload | It refused everything until that backlog had gone, although the timeout is 2 s |
+| The overload ended after 500 ms without a round trip 10 ms above the shortest | On this network that never happens, so the state latched |
+| The predicted delay is, by Little's law, the round trip | A delay that does not depend on the load counted as a queue, which no refusal could shorten |
+
+**Wrong guesses.** I suspected the windows' latency targets and cold standbys. The survivor of the power loss read 18,900 records a second from its disk for 98,000 requests, against 9,400 for 53,000 just before.
+And pauses alone did not reproduce it: with `SIGSTOP`s of up to 600 ms the old build refused nothing, because a silent connection has no backlog. It takes a machine that runs slowly.
+
+## The client
+
+| Rule | Why |
+| --- | --- |
+| Without an overload, only a call that would wait for 40% of its timeout is refused | A spike costs latency, and no request |
+| An overload needs a queue of 100 ms for 2 s, or 2.5 s if it drains | The spikes of the bare exchange were all under 0.6 s |
+| It ends after 500 ms in which under a tenth of the calls are refused | That does not depend on the network's distribution |
+| Its target delay doubles, up to 80 ms, while the queue often runs empty or the throughput halves | Refusals are useful only while the server stays busy |
+| For 3 s after its end, 250 ms of queue start the next | A client that stalls itself offers little, which looks like the end |
+
+What failed:
+
+- Renewing the shortest round trip from pings that follow no queue. With 40 ms more delay, the model settled at 85% refusals without ever reaching such a ping.
+- Restarting the 2 s whenever the delay fell by a tenth. A client's limit of 65,536 calls shifts between its connections, so real overloads stayed at a p99 of 330 to 890 ms. That was in a09a1d84; an idle machine confirmed it with 623 ms against 38. The model had one connection, and did not show it.
+- Refusing by the age of the oldest ping. At ten times the capacity, that refused until the queue was empty, and then admitted the next flood.
+  The prediction now has a lower bound from a pong that is late while replies arrive.
+
+`CallQueue` had the same two faults in a milder form. An overload there now needs two intervals in which the queue advanced and did not shrink, and ends by the same tenth. Only `CallQueueTest` shows that gain.
+
+### Figures
+
+Single runs on a shared machine with a load average of 30 to 50. "Before" is c307f583.
+
+Two sites ran `peak.toml` at 60,000/s for 40 s, with 150,000 records and caches of 128 MiB. Every node and the generator stopped every 20 to 120 ms for a Pareto-distributed time of 2 to 300 ms, and every 10 to 30 s had a tenth of its CPU time for 0.4 to 0.8 s.
+The kernel has no `netem`, so the network had no jitter of its own.
+
+| | Before | a09a1d84 |
+| --- | --- | --- |
+| Refused, of 2.4 million | 8,073, all by `client_throttle` | 0 |
+
+For a real overload, two storage nodes shared one core. The cells have the thousands served per second, and the p99 in ms of `ANY` reads, `LATEST` reads and writes. "After" preceded the limit of 40%, and had 50%.
+
+| Offered | Before | After |
+| --- | --- | --- |
+| The first 4 s of 400,000/s | 139; 231, 492, 510 | 175; **1,180, 1,548, 1,614**, and 61 unknown outcomes |
+| The next 8 s | 212; 54, 76, 96 | 195; 54, 74, 93 |
+| 800,000/s | 212; 69, 87, 104 | 185; 94, 125, 148 |
+
+**The price is the onset.** For the first 3 s of an overload, accepted requests wait for about half of their timeout instead of a quarter. Nothing can tell those seconds from a machine that is slow for a while.
+
+## Slow nodes
+
+A handover gains the stall, and costs the peers the added load. With two nodes a site, it doubled the load of a node that then lost CPU time itself.
+
+| Version | Result on virtual machines |
+| --- | --- |
+| A margin of 0.75 ms | Leaders moved for 1.5 to 11 ms, also while idle. At 3 of 5 sites one node had all of them |
+| The margin is the node's round trip within the site, and the queueing term scales with it | With 40 storage nodes it **never fired**. A node with 59 to 63% stolen time kept its leaders, and their streams lagged by up to 41 s. I suspect that its starved network raised its own margin |
+| The shorter of that round trip and the median peer's; 0.75 ms if requests keep failing at the node; its excess round trip counts as a stall | The present rule |
+
+A shorter stall than a round trip cannot double a request's latency, so it pays for a move only if requests fail. A standby on a slow node no longer slows a healthy leader; the price is a longer failover to it.
+With two nodes, both measure the same path, and noise once made one slow. The excess round trip therefore needs a third node.
+
+## Two impairments that load caused
+
+| Impairment | Seen with 40 storage nodes | Change |
+| --- | --- | --- |
+| Does not reach sites that another replica reaches | 112 handovers without a cut, most during the bulk load | A site whose stream still arrives counts as reached for 3 s. A cut of only the outbound direction is then noticed after 3.3 s instead of 0.9 |
+| The cache is full and the disk accepts no writes | 12 handovers in a catch-up, and more in the load | All replicas of a node share its disk. While that takes 2 MiB a second, a replica may wait for 10 s |
+
+Both causes come from reading the code: a lost packet on the pings' connection, and a wait behind other replicas' writes. Neither was measured.

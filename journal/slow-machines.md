@@ -35,6 +35,8 @@ The peer's side of the comparison includes its predicted queueing with the added
 
 **A mistake.** The first version decided in one round. In the model site, a delay that began at all nodes together made the first node slow, because its peers' reports were a round old. It now takes three.
 
+On virtual machines, the margin had to [follow the network](jitter.md#slow-nodes).
+
 ## Load that looked like a slow disk
 
 A disk counted as slow if a read had waited 600 ms while *its replica* completed under 500 a second, or if 64 test reads took 600 ms at any rate. Reading the code showed three ways in which load alone meets that. Which of them caused the 165 was not measured.
@@ -95,4 +97,4 @@ The changed timing made simulator seed 381 fail: its checker cut a site off 140 
 - The stall includes neither the disk nor the network. A slow disk is still judged by absolute floors, and its leader leaves for a standby whose disk is untested, once in 10 minutes.
 - If a kernel counts stolen time as the thread's CPU time, only the stalls of a sleeping thread show.
 - A node stays a leader if the partition's other replicas are slow too, and a slow queue node is not avoided.
-- If a shared disk delays one append by over 2 s, the leader still fails over, although no other would do better.
+- If a shared disk delays one append by over 10 s, the leader still fails over, although no other would do better.

@@ -45,7 +45,26 @@ One run on the idle machine. The build also has other changes, among them the fa
 
 **The goal is missed:** no refusal from 2 s after the kill and none at the return, with a p99 of at most three times the control. The survivor now keeps up once it has settled.
 The control's p99 is unexplained; the disk [stalls about every 30 s](disk-congestion.md). The run's 20 s before the kill sample only about 9,000 hits per partition, which by arithmetic warms the hottest 700 keys.
-Untried: a denser sample, and handing partitions back one at a time.
+
+## After the changes for jitter
+
+Most of the remaining refusals were [the client's](jitter.md). One run of each build on the idle machine; the cells have the `ANY` p99 in ms, and the refusals:
+
+| Build | Control | 0 to 2 s after the kill | 2 to 12 s | 18 s from the restart |
+| --- | --- | --- | --- | --- |
+| c307f583 | 3.3 | 250; 6,565 | 81 | 232; 70,990 |
+| a09a1d84 | 2.7 | 79; 0 | 28.5 | 167; 0 |
+
+The p99 still misses its goal of three times the control. The survivor is near the limit of its CPUs, and the returning node has a cold JVM.
+
+A denser sample gains little. At 100,000 operations/s with 400,000 records and caches of 200 MiB, the survivor's disk reads show how cold it is. These are MB/s, in one run each on a loaded machine:
+
+| One key in | Before the kill | 0 to 4 s after it | 10 to 18 s |
+| --- | --- | --- | --- |
+| 128 | 13 | 33 | 30 |
+| 16 | 14 | 30 | 30 |
+
+So a promoted standby misses a tenth more for a few seconds, and the sample stays at one in 128. Untried: handing partitions back one at a time.
 
 ## Where a survivor's time goes
 

@@ -19,7 +19,9 @@ import io.lineal.core.tick.HeartbeatTable;
 import io.lineal.core.tick.ShardTicker;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -50,6 +52,10 @@ final class Node {
   private long nanosPerChange;
   private long timedChangeCount;
   private long expiryClockErrorMillis;
+
+  /** H7: the nodes whose announcement that they are slow has reached this one. */
+  final Set<Integer> slowNodes = new HashSet<>();
+
   private Consumer<SlowRequest> slowRequestListener = _ -> {};
 
   Node(Cluster cluster, int id, int site) {
@@ -334,6 +340,11 @@ final class Node {
     @Override
     public List<Integer> getReplicaNodes(int replicaSite) {
       return replicaSite == site ? localPlacement : cluster.getNodeIds(replicaSite);
+    }
+
+    @Override
+    public boolean isNodeSlow(int node) {
+      return slowNodes.contains(node);
     }
 
     @Override

@@ -71,6 +71,15 @@ class SlowStandbyScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void standbyOnASlowNodeSlowsNoWrite() {
+    offerWritesForOneSecond(0);
+    leader.slowNodes.add(standby.id);
+    offerWritesForOneSecond(0);
+
+    assertThat(offerWritesForOneSecond(0)).isGreaterThan(OFFERED_PER_SECOND * 9 / 10);
+  }
+
+  @Test
   void frozenStandbySlowsNoWrite() {
     offerWritesForOneSecond(0);
     standby.setApplyTime(0);

@@ -69,6 +69,21 @@ class SiteContactsTest {
     assertThat(clock.isConfirmed()).isTrue();
   }
 
+  @Test
+  void siteWhoseStreamArrivesCountsAsReachedForThreeSeconds() {
+    ReplicaProcess process = new ReplicaProcess(0x1111_2222_3333_4444L);
+    ClockReading clocks = new ClockReading(WALL_MILLIS, ClockReading.UNKNOWN, ClockReading.UNKNOWN);
+    process.contacts.handleMessage(3, new Message.Pong(1, process.sendPing().token(), clocks));
+
+    for (int tickCount = 1; tickCount <= 70; tickCount++) {
+      process.nanos += RunClock.TICK_NANOS;
+      process.runClock.tick();
+      process.contacts.recordStreamBatch(1);
+
+      assertThat(process.contacts.isExceededBy(1 << 1)).isEqualTo(tickCount >= 60);
+    }
+  }
+
   /** Node 0 of a site of three, whose monotonic clock starts at 0. */
   private static final class ReplicaProcess implements Scheduler, Transport {
     private final List<Message> sentMessages = new ArrayList<>();

@@ -17,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumWriter extends LedgerOperation {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Applies while a majority answers. Its disks are then late, and a successor would have to wait
+   * for them too, without serving reads (journal/admission.md).
+   */
+  private static final Duration SLOW_DISK_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int NO_MEMBER = -1;
+
   public interface Listener {
     /**
      * Every entry up to {@code entryId} is committed.
@@ -178,13 +186,20 @@ public final class QuorumWriter extends LedgerOperation {
     backlogs.forEach(backlog -> backlog.handleTick(tick));
     sendPendingEntries();
     // A slow queue that still commits would be no faster for a successor.
-    if (!pendingEntries.isEmpty()
-        && tick - Math.max(pendingEntries.getFirst().appendTick, commitTick) > Ticks.of(TIMEOUT)) {
+    long waitTicks =
+        pendingEntries.isEmpty()
+            ? 0
+            : tick - Math.max(pendingEntries.getFirst().appendTick, commitTick);
+    if (waitTicks <= Ticks.of(TIMEOUT)) {
+      return;
+    }
+    Duration timeout = isMajorityReachableWithout(NO_MEMBER) ? SLOW_DISK_TIMEOUT : TIMEOUT;
+    if (waitTicks > Ticks.of(timeout)) {
       reportFailure(
           "no majority of queue nodes stored entry "
               + (committedEntryId + 1)
               + " in "
-              + TIMEOUT.toMillis()
+              + timeout.toMillis()
               + " ms");
     }
   }

@@ -96,6 +96,30 @@ final class LedgerScenarioTest implements QuorumWriter.Listener {
   }
 
   @Test
+  void writerSurvivesWhileTheDisksOfAllNodesAreVerySlow() {
+    simulation.runFor(SECOND);
+    simulation.nodes.forEach(node -> node.extraSyncTime = 3 * SECOND);
+    simulation.runFor(12 * SECOND);
+    simulation.nodes.forEach(node -> node.extraSyncTime = 0);
+    simulation.runFor(4 * SECOND);
+    long previousCount = committedCount;
+    simulation.runFor(SECOND);
+
+    assertThat(failure).isNull();
+    assertThat(longestCommitGap).isGreaterThan(2 * SECOND);
+    assertThat(committedCount).isGreaterThan(previousCount);
+  }
+
+  @Test
+  void writerFailsOnceTheDisksOfAllNodesHaveHungForTenSeconds() {
+    simulation.runFor(SECOND);
+    simulation.nodes.forEach(node -> node.extraSyncTime = 60 * SECOND);
+    simulation.runFor(11 * SECOND);
+
+    assertThat(failure).hasMessageContaining("in 10000 ms");
+  }
+
+  @Test
   void sendsEveryEntryToANodeThatIsOnlyBrieflyLate() {
     SimulatedNode node = simulation.nodes.get(2);
     simulation.runFor(SECOND);

@@ -142,7 +142,8 @@ final class SlowNodes {
     boolean isFailing = slow ? wasFailing : failingRounds.cardinality() > WINDOW_ROUNDS / 2;
     // Every request takes a round trip. A shorter stall cannot double its latency, and so pays for
     // a handover and the peers' added load only if requests fail (journal/jitter.md).
-    double marginNanos = (double) Math.max(isFailing ? 0 : peerRoundTripNanos, MIN_MARGIN_NANOS);
+    long baseNanos = isFailing ? 0 : Math.min(roundTripNanos, peerRoundTripNanos);
+    double marginNanos = (double) Math.max(baseNanos, MIN_MARGIN_NANOS);
     // A slow network delivers requests in larger bursts, which queue longer.
     double queueingNanos = marginNanos / 3;
     // Each partition goes to one thread, so more than two peers do not divide the load further.
@@ -152,8 +153,9 @@ final class SlowNodes {
             ? RECOVERED_FACTOR * (double) peer.predictWaitNanos(0, queueingNanos) + marginNanos / 2
             : SLOW_FACTOR * (double) peer.predictWaitNanos(movedUtilization, queueingNanos)
                 + marginNanos;
-    // A machine's network can be starved while its threads run.
-    long delayNanos = Math.max(own.stallNanos(), roundTripNanos - 2 * peerRoundTripNanos);
+    // A machine's network can be starved while its threads run. Only a third node can show whose.
+    long networkNanos = reports.size() > 1 ? roundTripNanos - 2 * peerRoundTripNanos : 0;
+    long delayNanos = Math.max(own.stallNanos(), networkNanos);
     boolean isLate = (double) delayNanos > maxDelayNanos;
     String figures =
         String.format(
