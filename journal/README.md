@@ -89,6 +89,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 ## Interfaces
 
 - [Retries and ordering in the Java client](client-retries-and-ordering.md)
+- [Idempotency keys](idempotency-keys.md)
 - [Redis Cluster semantics on per-record masters](redis-frontend.md)
 - [Redis strings, and clients without cluster support](redis-strings.md)
 - [Not making Redis clients repeat writes](redis-resends.md)

@@ -47,6 +47,11 @@ was sent 15 s later, and that one must be applied. A version condition closes th
 
 The same holds for a client's own queue, if it sends faster than the node runs its commands. The tests `RequestDeadlineTest.redisWriteThatTheNetworkDelaysOverwritesNoLaterOne` and `httpWriteThatTheNetworkDelaysOverwritesNoLaterOne` are expected to fail.
 
+## A write with an idempotency key
+
+This is fixed for a caller that repeats its write, with an [idempotency key](../idempotency-keys.md), until it has a result. The delayed attempt is then a repeat, and changes nothing, however late it arrives.
+A caller that gives up earlier is protected 65 s after the key's creation, or at once if the attempt had a deadline. `IdempotencyScenarioTest` and `WriteDeadlineTest` test that.
+
 ## A cut between the client and the node
 
 "No fix is possible" was too strong for a direct connection: during a cut, the node's own segments go unanswered too. `CutDetector` sends a keepalive probe each second on the HTTP and Redis ports, and the kernel ends the connection after two.

@@ -24,12 +24,9 @@ A crash of the node, a failure of the network, and a client that is blocked for 
 
 Test, expected to fail: `RedisRetryTest.appliesAResendAfterALostConnectionOnce`.
 
-## A resend with an ID: fixed
+## A resend with an idempotency key: fixed
 
-A caller of `RECORD.SET` or of the HTTP API can give a write an ID and a deadline, as the Java client does (`WriteDeadline`). The master already recognizes an ID for 11 s, so no format changes. That also closes [bug 25](025-paused-node-applies-abandoned-write.md) and [bug 284](284-end-of-abandoned-pipeline-overwrites.md) for such a caller.
+An HTTP write, `RECORD.SET`, `RECORD.INCRBY` and `RECORD.DEL` take an [idempotency key](../idempotency-keys.md), and every resend gets the first result.
+It replaces `Lineal-Write-Id` and the option `ID`, which no release had. Those protected a write for 5 s, and none that might change nothing ([bug 431](431-resend-of-write-without-effect.md)).
 
-- The deadline is on the wall clock, the only one that a caller shares with all nodes. It may be 5 s ahead, which leaves 6 s for a node whose clock is behind.
-- The write's ID is a hash of the identity, the caller's ID, the deadline and the content. So no identity can suppress another's write, and a reused ID loses nothing.
-- The HTTP header is not `Idempotency-Key`. Programs that send that today have no deadline, and would be protected for only 11 s without knowing it.
-
-Tests: `WriteDeadlineTest` and `FrontendClusterTest.resendWithAnIdGetsTheFirstResult`.
+Tests: `IdempotencyScenarioTest`, `FrontendClusterTest.resendWithAnIdempotencyKeyGetsTheFirstResult`, and the scenario `idempotency` of `lineal check`.

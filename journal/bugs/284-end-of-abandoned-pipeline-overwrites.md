@@ -16,6 +16,8 @@ Rejected on paper: summing the suspensions. A healthy stream of writes is suspen
 or one from a sender whose round trip exceeds a poll of about 20 ms. HTTP pipelines keep the rule of bug 25.
 `ArrivalTrackerTest.chargesInputThatWaitedInTheSenderDuringManyShortSuspensions` is expected to fail for the first case. In the others the node sees a delayed write, as in bug 25's expected failures.
 
+**With an idempotency key** or a deadline, a `RECORD.` write is protected as in [bug 25](025-paused-node-applies-abandoned-write.md#a-write-with-an-idempotency-key), wherever it has waited.
+
 **Cost.** Once a connection's backlog exceeds 2 s, its new writes can be refused for 1 s more, so a large `redis-cli --pipe` can get more refusals.
 
 **Test.** `ArrivalTrackerTest.chargesInputThatWaitedInTheSenderBehindAnExpiredRequest` and `RequestDeadlineTest.refusesAWriteThatWasUnreadWhileAnExpiredCommandEnded`. On real processes, 0 of 12 later writes were overwritten, and a stream with 3,000 writes in flight had 265,483 writes and no error.

@@ -8,6 +8,6 @@ Found by a model tester of the fixes. No release had it.
 
 **Cause.** A master remembers only the writes that take a version.
 
-**Fix.** A write that may succeed without effect takes an ID only with a version condition, which any later write fails. Giving it a version instead was rejected on paper: it would create a tombstone for a key that never existed, and needs a new flag in the protocols.
+**Fix.** At first, such a write took an ID only with a version condition. [Idempotency keys](../idempotency-keys.md) have replaced that ID, and the master logs their results even without a version.
 
-**Test.** `WriteDeadlineTest.refusesAnIdForAWriteThatMayChangeNothingUnlessItNamesAVersion`.
+**Test.** `IdempotencyScenarioTest.nextInsertSiteDoesNotApplyADeleteOfAnAbsentKey`, and the simulator's `KeyChecker`.

@@ -9,14 +9,14 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | --- | --- | --- |
 | [10](010-rolled-back-journal-votes.md) | A rolled-back journal votes | partly fixed; the rest is a limit |
 | [20](020-lease-outlasts-uncounted-pause.md) | After a pause that stops both clocks, a replaced leader serves stale `MONOTONIC` reads | partly fixed; the rest is a limit |
-| [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | partly fixed; the rest is a limit |
+| [25](025-paused-node-applies-abandoned-write.md) | A paused node applies writes whose clients have left | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [29](029-redis-retry-overwrites-later-write.md) | A stock client's retry of TRYAGAIN overwrites its later write | partly fixed; the rest is a limit |
 | [43](043-cut-between-storage-nodes.md) | A cut between two storage nodes failed requests at ready nodes | partly fixed |
 | [47](047-start-with-wrong-clocks.md) | Nodes that start with a clock ahead delete by it | partly fixed |
 | [58](058-generation-reused-from-other-directory.md) | A generation was used twice from two backup directories | partly fixed; the rest is a limit |
 | [85](085-cut-off-or-destroyed-site.md) | A cut-off site serves after its takeover, and a destroyed one loses its unsent writes | partly fixed; the rest is a limit |
 | [86](086-clones-and-old-copies-of-queue-disks.md) | Clones, old copies and swapped queue disks | partly fixed; the rest is a limit |
-| [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | partly fixed; the rest is a limit |
+| [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | partly fixed |
 | [92](092-waits-and-needless-copies.md) | Long waits and needless copies | partly fixed |
 | [93](093-limits-from-failed-runs.md) | Limits that were documented after failed runs | open |
@@ -33,7 +33,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [261](261-empty-entries-use-reserve.md) | Empty entries use up the journals' reserve | partly fixed |
 | [281](281-node-redis-fails-commands-at-handover.md) | A rolling restart fails commands of node-redis's cluster client | open |
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed; the rest is a limit |
-| [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | partly fixed; the rest is a limit |
+| [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
 | [424](424-rebuild-waits-for-joining-site.md) | A rebuild waits for ever if the only other site is still joining | open |
 

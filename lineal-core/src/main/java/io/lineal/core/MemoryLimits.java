@@ -42,7 +42,7 @@ public record MemoryLimits(long totalBytes, long shardBytes) {
 
   /** T7: returns the limit on the results of idempotency keys, which is beside the share. */
   public long getKeyedResultBytes() {
-    return totalBytes * 3 / 4;
+    return totalBytes / 2;
   }
 
   /** Returns the limit on one stream's mutations that its subscriber has not appended. */

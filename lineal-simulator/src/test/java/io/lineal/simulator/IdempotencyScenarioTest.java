@@ -28,9 +28,9 @@ import org.junit.jupiter.api.Test;
  */
 class IdempotencyScenarioTest extends ScriptedScenario {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
-  private static final int MEMORY_BYTES = 96_000;
+  private static final int MEMORY_BYTES = 144_000;
 
-  /** Four fifths of the entries of 72 bytes that fit into three quarters of the memory. */
+  /** Four fifths of the entries of 72 bytes that fit into half of the memory. */
   private static final int MAX_KEY_COUNT = 800;
 
   private long clockErrorMillis;

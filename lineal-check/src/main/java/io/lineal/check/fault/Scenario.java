@@ -56,6 +56,12 @@ public enum Scenario {
   ALIAS_TAKEOVER(
       "Takes a site over during claims of aliases; verify must repair the lost ones (one round)",
       AliasScenario::takeOverSite),
+  IDEMPOTENCY(
+      "Repeats keyed writes at all sites through moves, failovers, a cut and a restart of all nodes (one round)",
+      IdempotencyScenario::failNodes),
+  IDEMPOTENCY_TAKEOVER(
+      "Repeats keyed writes at all sites through the takeover of one (one round)",
+      IdempotencyScenario::takeOverSite),
   PURGE_RECREATE(
       "Creates keys again during their purge, through failovers and restarts (one round)",
       PurgeScenario::failNodes),
@@ -299,6 +305,7 @@ public enum Scenario {
           SITE_REPLACE,
           EXPIRY,
           ALIASES,
+          IDEMPOTENCY,
           UPGRADE,
           INTERRUPTED_UPGRADE,
           PREFIX_INSERTS ->
@@ -316,6 +323,7 @@ public enum Scenario {
           DRAINING_TAKEOVER,
           LAGGING_TAKEOVER,
           ALIAS_TAKEOVER,
+          IDEMPOTENCY_TAKEOVER,
           FEED_TAKEOVER ->
           true;
       default -> false;

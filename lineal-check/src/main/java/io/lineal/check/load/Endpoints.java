@@ -99,6 +99,10 @@ public final class Endpoints implements AutoCloseable {
     return relay.getFaultCount();
   }
 
+  Connector getConnector() {
+    return connector;
+  }
+
   ClusterConfig getConfig() {
     return config;
   }
@@ -153,7 +157,7 @@ public final class Endpoints implements AutoCloseable {
   /**
    * Returns the leader of {@code key} at {@code site} by its topology, which has added nodes too.
    */
-  private Optional<StorageNodeConfig> findLeader(int site, String key) {
+  Optional<StorageNodeConfig> findLeader(int site, String key) {
     Admin admin = getClient(site).getAdmin();
     int leader = admin.getLeader(computePartition(key));
     return admin.getTopology().nodes().stream()
