@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.client.IdempotencyKey;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +35,21 @@ final class IdentityQuotaTest {
   @AfterAll
   void closeCluster() throws IOException {
     secured.close();
+  }
+
+  @Test
+  void idempotencyKeyBelongsToOneIdentityOnEveryInterface() throws IOException {
+    String first = secured.addIdentity("first", "--rights", "read,write");
+    String second = secured.addIdentity("second", "--rights", "read,write");
+    IdempotencyKey key = IdempotencyKey.generate();
+    try (LinealClient client = secured.createBuilder(first).connect()) {
+      Write write = Write.increment("n", 1).withIdempotencyKey(key).withTimeout(Limits.MAX_TIMEOUT);
+      assertThat(client.write("keyed", write).value()).isEqualTo(1);
+    }
+
+    String repeat = "RECORD.INCRBY keyed n 1 IDEMPOTENCYKEY " + key;
+    assertThat(secured.sendRedis("AUTH " + first, repeat)).containsExactly("+OK", ":1");
+    assertThat(secured.sendRedis("AUTH " + second, repeat)).containsExactly("+OK", ":2");
   }
 
   @Test

@@ -25,13 +25,15 @@ import java.util.random.RandomGenerator;
 public record KeyedSender(Endpoints endpoints, int siteCount) {
   public static final String FIELD_NAME = "count";
 
+  private static final List<Protocol> PROTOCOLS =
+      List.of(Protocol.JAVA, Protocol.HTTP, Protocol.REDIS);
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Adds the attempt to {@code call}. */
   public void sendAttempt(KeyedCall call, boolean hasOtherAmount, RandomGenerator random)
       throws InterruptedException {
     StorageNodeConfig node = endpoints.drawNode(random);
-    Protocol protocol = Protocol.values()[random.nextInt(Protocol.values().length)];
+    Protocol protocol = PROTOCOLS.get(random.nextInt(PROTOCOLS.size()));
     int amount = hasOtherAmount ? 1_000_000 : 1;
     Answer answer;
     try {

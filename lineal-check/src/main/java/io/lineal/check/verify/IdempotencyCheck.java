@@ -7,6 +7,7 @@ import io.lineal.check.history.KeyedCall.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -46,8 +47,13 @@ public final class IdempotencyCheck {
     if (finalValue < callsBySum.size() || finalValue > callsBySum.size() + unknownCount) {
       violations.add(
           createViolation(
-              "the counter %s is %d after %d applied increments and %d with no result"
-                  .formatted(calls.getFirst().key(), finalValue, callsBySum.size(), unknownCount)));
+              String.format(
+                  Locale.ROOT,
+                  "the counter %s is %d after %d applied increments and %d with no result",
+                  calls.getFirst().key(),
+                  finalValue,
+                  callsBySum.size(),
+                  unknownCount)));
     }
     return violations;
   }
