@@ -152,6 +152,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Measuring the speed goals](speed-measurements.md)
 - [Where the main job's time goes](where-the-time-goes.md), [after the fence check](time-after-the-fence-check.md), and [after the write path](time-after-the-write-path.md)
 - [The first run of the multi-host script](first-multihost-run.md)
+- [The run in the target's shape](target-shape.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
 - [A generator that costs its share](generator-share.md)
 - [Auditing by digests that the nodes compute](slot-digests.md)

@@ -29,3 +29,90 @@ The verdicts of the last two were lost: I collected all machines at once, which 
 - One node answered 171,000 requests/s and sent 400 MB/s, on 1.9 cores of its own. The tunnel took 1.4 more, at about 80 us a packet.
 - Longer intervals took only an eighth off a storage node's 17,000 packets/s, so the larger run uses the defaults.
 - My wrong guess was that the [latency windows](admission.md) had refused the first run's requests. They refused almost none.
+
+## The whole shape
+
+116 virtual machines with 384 cores, for 58 minutes and 420 core-hours in all, the added generators included. Each site had eight storage nodes of 5 cores and four groups of three queue nodes of 2 cores, with the benchmark's round trips.
+There were 16 generators of 4 cores, and 48 for the ramps. The build was `3f34f964`, without TLS. All settings were the defaults, except these:
+
+```toml
+partitions = 48
+storage.threads = 3
+storage.cache_size = "6GiB"
+queue.retention_size = "80GiB"
+queue.max_size = "110GiB"
+```
+
+The kernels had CUBIC, `tcp_slow_start_after_idle=0` and `tcp_rto_min_us=20000`. **40 million records** were as many as fit: each node ended with 21.5 GB of its 25.
+I dropped the worst 11 of 51 storage machines and 5 of 21 generators after the probe. That helped less than in the quarter: hosts still stole **15% from the median storage machine and 45% from the worst**, over the whole run.
+The bare exchange took 9.8 ms at the median and 118 ms at p99, so no latency here says much about Lineal.
+
+### Where the time went
+
+| Phase | Limit, s | Half; 90%; last, s | Storage machines: computing; sending; on disk; waiting; stolen | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Bulk load, 281,000 rows/s | 30: 12 GB into a node at 400 MB/s | 142; 142; 143 | 18; 29; 1; 39; 11% | No tail: all shares end together |
+| Scan by digests | 2.4: a node reads 1.2 GB | 18; 36; 42 | 6; 14; 0; 65; 11% | Its nodes had lost 33 to 54% |
+| `full-write-rate.toml`, 150,000 writes/s and 350,000 reads/s | 1,780: the schedule | 1,786 | 20; 30; 0; 32; 15% | No tail |
+| Audit by digests | 44: a node reads 22 GB at 500 MB/s | 138; 147; 150 | 17; 14; 0; 49; 13% | It includes the end of the catch-up. Later audits took 79; 100; 102 |
+| Scan without saved state, record by record | | 73; 129; **300** | 5; 17; 0; 56; 20% | One page in flight for each partition, from a node that had lost 46% |
+
+**No answer was wrong, and all ten replicas had the expected digests**, after 256 million commits and all the faults below. The limits on latency and errors were missed in every window.
+A record failed to follow four consecutive writes from one site 1,325 times; I did not check that all were during the faults.
+
+| At 150,000 writes/s, the median machine | Lineal's cores | Disk writes | Packets sent |
+| --- | --- | --- | --- |
+| Storage node, with 18,000 requests and 37,500 applies a second | 1.4 | 0.5 KB per apply, with the cleaner in its steady state | 18,000/s |
+| Queue node, with 12 logs | 0.3 | 345 bytes per write | 4,300/s |
+
+### The failures
+
+| Fault at the busiest site | Result |
+| --- | --- |
+| A storage node is cut off and loses power, for 20 s. Three of its 12 replicas were on a volume that drops unsynced writes | No request failed in the next 5 s. The slowest write or `LATEST` read took **1.5 s**, against the goal of 1 s; 0.5 to 0.7 s also occurred without a fault. The node was ready 54 s after its start. One generator, whose own host stole 44%, had 98% of the 289,000 errors of the next 50 s |
+| One queue node of each group loses power, for 20 s | 0.2% failed in the next 50 s, against 0.0 to 0.3% in other periods. Each commit then needs the slower of the remaining two |
+| All 12 queue nodes lose power, for about 20 s | 19% of all requests failed until 11 s after the last had started. Nothing was lost |
+
+### The cut
+
+The smallest site was cut off for 1,202 s. It fell **158 million** messages behind, which is less than 180 million because it masters a tenth of the writes itself, and writes across the cut were refused.
+The other sites' logs grew to 49 GB a copy. No partition took a copy.
+
+**Half of its nodes were current after 350 s, and all after 374 s. The goal is 300 s.** The traffic ended after 285 s, so it would have taken longer still. The links' limit is 16 s, and the queue disks' 25 s.
+
+| Since the heal | Applies a second, per node | Its shards | What limited it |
+| --- | --- | --- | --- |
+| 0 to 130 s | 100,000 to 130,000 | 53 to 65% busy | It also replayed its own 16 million writes to each of four sites. Its queue machines were then 45 to 68% busy, with 7 to 50% stolen. I did not isolate the wait |
+| After that | 150,000 to 185,000 | 73 to 83% busy | The store, at about 14 us an apply: the delta table 20%, the key index 14%, LZ4 14%, the cleaner 10%, eviction 9% |
+
+From the quarter's cut of 178 s I had expected 297 s. That cut was too short for the cleaner to start, and the site's own backlog ended within 22 s.
+
+### Saturation
+
+`peak.toml` rose to 3,200,000 operations/s within 105 s, and stayed there for 40 s. The second run followed a crash of all nodes, and had [longer cycles on a slow network](slow-networks.md),
+[the later rules for handovers](jitter.md), and `append_interval` at 16 ms. Those three were not measured apart, and the hosts stole 14% and 11%. Both audits were clean.
+
+| Offered, operations/s | Failed: first run | Second | Local read p99, ms: first | Second | Bare exchange p99: first | Second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 590,000 | 0.16% | 0.005% | 209 | 106 | 110 | 74 |
+| 880,000 | 0.28% | 0 | 253 | 114 | 139 | 68 |
+| 1,230,000 | 4.1% | 0.8% | 959 | 231 | 192 | 89 |
+| 1,640,000 | 9.3% | 3.3% | | 610 | 238 | 141 |
+| 2,100,000 | 11% | 8.9% | | | 237 | 162 |
+| **Good operations/s at the top** | **2,030,000** | **2,250,000** | | | | |
+| Failovers in the run | 179 | 7 | | | | |
+
+**The network's packet rate saturates first.** The tunnel's busiest thread took 77 to 92% of a core on the storage machines that I sampled, at 26,000 to 31,000 packets/s, while their shards were 53 to 72% busy and their disks 35 to 45%.
+A machine that loses a third of its CPU time reaches that limit at half the rate, so errors begin long before the top. At least 95% of them were the client's throttle, which sees the queue in the connection.
+
+I had expected the second build to send fewer packets at the top. It sent as many, and spent them on requests. The generators' counts imply that about 60% go to and from clients:
+multi-reads reach every shard, so each of 48 generators has an active connection to each of 120 shard threads, with up to 200 packets a second each way.
+
+## What stands in the way
+
+1. **Errors at 2,150,000/s.** These machines pass the limit of 0.01% up to about 900,000/s. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
+2. **Slow machines hand over late,** and take their partitions back after 15 to 30 s. In the second ramp, one partition's lag still reached 57 s.
+3. **The catch-up** needs 190,000 applies a second on each node from its first second.
+
+The full size needs 30 storage nodes a site with one replica: 16 GB each after the load, and 2 GB more after 12 minutes. With 3 cores each, 48 generators and 15 queue nodes, that is 690 cores, or about 300 core-hours for 26 minutes.
+Its generators must keep their saved state, because a scan without it took seven times as long.
