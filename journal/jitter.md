@@ -69,7 +69,8 @@ A handover gains the stall, and costs the peers the added load. With two nodes a
 | --- | --- |
 | A margin of 0.75 ms | Leaders moved for 1.5 to 11 ms, also while idle. At 3 of 5 sites one node had all of them |
 | The margin is the node's round trip within the site, and the queueing term scales with it | With 40 storage nodes it **never fired**. A node with 59 to 63% stolen time kept its leaders, and their streams lagged by up to 41 s. I suspect that its starved network raised its own margin |
-| The shorter of that round trip and the median peer's; 0.75 ms if requests keep failing at the node; its excess round trip counts as a stall | The present rule |
+| The shorter of that round trip and the median peer's; 0.75 ms if requests keep failing at the node; its excess round trip counts as a stall | With this and the next section, failovers fell from 179 to 7 in the next run. But round trips of 20 to 60 ms at saturation raised the margin, so slow nodes left late and returned early, and lags reached 11 to 57 s |
+| The margin is at most 5 ms, and a handover must save 2 s of waiting each second | The present rule, which has not run on virtual machines. An idle node had become slow during a test run at a load average of 150, with stalls of 26 ms against 8 |
 
 A shorter stall than a round trip cannot double a request's latency, so it pays for a move only if requests fail. A standby on a slow node no longer slows a healthy leader; the price is a longer failover to it.
 With two nodes, both measure the same path, and noise once made one slow. The excess round trip therefore needs a third node.

@@ -24,6 +24,9 @@ That simulation has no spare segments, so it shows the limit, but not the suspec
 `ColdSiteScenarioTest.restartedSiteServesOrRefusesEveryWrite` is expected to fail. A site whose threads take 20 ms for a change serves five forwarded writes a second, but times some of them out after a restart with a backlog of 500 imports.
 With a backlog of 1,000 and five local writes a second as well, no write had an unknown outcome at 2 ms for a change. Of 200, 15 had one at 5 ms, 19 at 10 ms and 43 at 20 ms, and none without the restart.
 
+At a load average of 150, `CheckSiteChangesTest` failed once with 13 violations of P28. In the three that it printed, inserts at a site that had restarted 0.1 s earlier were refused as `OVERLOADED` after 250 ms, during a change of their prefix.
+That is probably this case: a forwarded write counts in its window until the cold site has applied it. The history did not have the cause of the refusals, and now has.
+
 ## An added site, and a rolling restart
 
 `site-replace` with seed 21008, 4 MiB and three sites passed once on an idle machine at `858e1427`. With seed 51, at a load average of about 250, one of 103,050 calls since the addition had an unknown outcome.

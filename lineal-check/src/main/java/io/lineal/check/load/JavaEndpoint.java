@@ -129,6 +129,8 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
           Response.createForWrite(Outcome.CONDITION_FAILED, e.getVersion(), e.getMasterSite());
       case RefusedException e when e.getStatus() == Status.FORBIDDEN ->
           throw new AccessDeniedException(e.toString());
+      case RefusedException e when e.getStatus() == Status.OVERLOADED ->
+          Response.createFailure(Outcome.REFUSED, "OVERLOADED:" + e.getOverloadCause().getLabel());
       case RefusedException e -> Response.createFailure(Outcome.REFUSED, e.getStatus().name());
       case UnknownOutcomeException _ -> Response.createFailure(Outcome.UNKNOWN, "");
       default -> throw new IllegalStateException("unexpected failure: " + failure, failure);

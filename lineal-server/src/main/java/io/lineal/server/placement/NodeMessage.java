@@ -55,7 +55,8 @@ public sealed interface NodeMessage {
    *
    * @param roundTripNanos the median of the sender's round trips to those nodes
    */
-  record DelayReport(ServiceDelay delay, long roundTripNanos, boolean slow)
+  record DelayReport(
+      ServiceDelay delay, long roundTripNanos, double requestsPerSecond, boolean slow)
       implements NodeMessage {}
 
   /** H7: measures the round trip within a site. It is not sent at the previous format level. */
@@ -111,6 +112,7 @@ public sealed interface NodeMessage {
         output.writeByte(6);
         ServiceDelay.write(output, report.delay());
         output.writeLong(report.roundTripNanos());
+        output.writeDouble(report.requestsPerSecond());
         output.writeBoolean(report.slow());
       }
       case Echo echo -> {
@@ -136,7 +138,9 @@ public sealed interface NodeMessage {
       case 3 -> new QueueNodes(QueueNodeList.read(input));
       case 4 -> new CommittedPositions(LogPositions.read(input));
       case 5 -> new LogUsages(MetadataEncoding.readList(input, LogUsage::read));
-      case 6 -> new DelayReport(ServiceDelay.read(input), input.readLong(), input.readBoolean());
+      case 6 ->
+          new DelayReport(
+              ServiceDelay.read(input), input.readLong(), input.readDouble(), input.readBoolean());
       case 7 -> new Echo(input.readLong(), input.readBoolean());
       default -> throw new IOException("type " + type + " is unknown");
     };

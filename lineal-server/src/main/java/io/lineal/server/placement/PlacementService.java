@@ -364,6 +364,7 @@ public final class PlacementService {
 
   private void reportLoads(int coordinator, List<ReplicaReport> reports) {
     List<PartitionLoad> loads = loadMeter.measureLoads(reports, System.nanoTime());
+    monitor.setRequestRate(loads.stream().mapToDouble(PartitionLoad::requestsPerSecond).sum());
     if (coordinator == self.id()) {
       loads.forEach(loadMeter::addSample);
     } else {

@@ -102,6 +102,11 @@ public final class SiteMonitor {
     }
   }
 
+  /** H7: sets the requests per second of this node's leaders. May be called on any thread. */
+  void setRequestRate(double requestsPerSecond) {
+    controlShard.executeUnlessShutDown(() -> slowNodes.setRequestRate(requestsPerSecond));
+  }
+
   void handleEcho(int node, NodeMessage.Echo echo) {
     if (echo.isReply()) {
       slowNodes.recordRoundTrip(System.nanoTime() - echo.sentNanos());

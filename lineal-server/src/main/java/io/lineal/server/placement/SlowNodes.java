@@ -36,6 +36,13 @@ final class SlowNodes {
   private static final int REPORT_VALIDITY_ROUNDS = 5;
   private static final double SLOW_FACTOR = 2;
   private static final long MIN_MARGIN_NANOS = 750_000;
+
+  /** A longer round trip is the queueing of a saturated site, which needs the handover most. */
+  private static final long MAX_MARGIN_NANOS = 5_000_000;
+
+  /** A handover must save this much waiting each second, so an idle node is never slow. */
+  private static final double MIN_SAVED_NANOS = 2e9;
+
   private static final double RECOVERED_FACTOR = 1.25;
 
   // A node can be slow only while it leads, so each relapse makes its recovery longer.
@@ -68,6 +75,7 @@ final class SlowNodes {
   private boolean wasFailing;
 
   private long failureCount;
+  private double requestsPerSecond;
 
   SlowNodes(int self) {
     this.self = self;
@@ -86,6 +94,10 @@ final class SlowNodes {
     return receivedByNode.keySet().stream()
         .skip(round % Math.max(receivedByNode.size(), 1))
         .findFirst();
+  }
+
+  void setRequestRate(double requestsPerSecond) {
+    this.requestsPerSecond = requestsPerSecond;
   }
 
   void recordRoundTrip(long roundTripNanos) {
@@ -129,7 +141,7 @@ final class SlowNodes {
     if (window.size() == WINDOW_ROUNDS && !receivedByNode.isEmpty()) {
       compareDelays(own, roundTripNanos);
     }
-    return new NodeMessage.DelayReport(own, roundTripNanos, slow);
+    return new NodeMessage.DelayReport(own, roundTripNanos, requestsPerSecond, slow);
   }
 
   private void compareDelays(ServiceDelay own, long roundTripNanos) {
@@ -143,7 +155,7 @@ final class SlowNodes {
     // Every request takes a round trip. A shorter stall cannot double its latency, and so pays for
     // a handover and the peers' added load only if requests fail (journal/jitter.md).
     long baseNanos = isFailing ? 0 : Math.min(roundTripNanos, peerRoundTripNanos);
-    double marginNanos = (double) Math.max(baseNanos, MIN_MARGIN_NANOS);
+    double marginNanos = (double) Math.clamp(baseNanos, MIN_MARGIN_NANOS, MAX_MARGIN_NANOS);
     // A slow network delivers requests in larger bursts, which queue longer.
     double queueingNanos = marginNanos / 3;
     // Each partition goes to one thread, so more than two peers do not divide the load further.
@@ -156,7 +168,12 @@ final class SlowNodes {
     // A machine's network can be starved while its threads run. Only a third node can show whose.
     long networkNanos = reports.size() > 1 ? roundTripNanos - 2 * peerRoundTripNanos : 0;
     long delayNanos = Math.max(own.stallNanos(), networkNanos);
-    boolean isLate = (double) delayNanos > maxDelayNanos;
+    // The requests of a slow node have moved to its peers.
+    double movedRate =
+        slow ? reports.stream().mapToDouble(NodeMessage.DelayReport::requestsPerSecond).sum() : 0;
+    boolean isLate =
+        (double) delayNanos > maxDelayNanos
+            && (double) delayNanos * (requestsPerSecond + movedRate) >= MIN_SAVED_NANOS;
     String figures =
         String.format(
             Locale.ROOT,

@@ -89,6 +89,24 @@ class SlowNodesTest {
   }
 
   @Test
+  void nodeIsSlowOnlyWhileItsSiteHasRequests() {
+    startSite(2);
+    nodes.get(1).setRequestRate(10);
+    runRounds(60, node -> node == 1 ? PAUSING : PROMPT);
+    assertThat(changeCount).isZero();
+
+    nodes.get(1).setRequestRate(1000);
+    runRounds(4, node -> node == 1 ? PAUSING : PROMPT);
+    nodes.get(1).setRequestRate(0);
+    runRounds(60, node -> node == 1 ? PAUSING : PROMPT);
+    assertThat(nodes).allMatch(node -> node.listNodes().equals(Set.of(1)));
+
+    nodes.getFirst().setRequestRate(0);
+    runRounds(6, node -> node == 1 ? PAUSING : PROMPT);
+    assertThat(nodes).allMatch(node -> node.listNodes().isEmpty());
+  }
+
+  @Test
   void pauseOfFiveSecondsMakesNoNodeSlow() {
     startSite(2);
 
@@ -120,7 +138,7 @@ class SlowNodesTest {
   @Test
   void reportOfASilentNodeExpires() {
     SlowNodes node = new SlowNodes(0);
-    node.handleReport(1, new NodeMessage.DelayReport(PAUSING, 0, /* slow= */ true));
+    node.handleReport(1, new NodeMessage.DelayReport(PAUSING, 0, 0, /* slow= */ true));
     assertThat(node.listNodes()).containsExactly(1);
 
     IntStream.range(0, 6).forEach(_ -> node.finishRound());
@@ -156,6 +174,7 @@ class SlowNodesTest {
 
   private void startSite(int nodeCount) {
     IntStream.range(0, nodeCount).mapToObj(SlowNodes::new).forEach(nodes::add);
+    nodes.forEach(node -> node.setRequestRate(10_000));
     runRounds(20, _ -> PROMPT);
   }
 
