@@ -16,6 +16,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The level of a read that names none](read-defaults.md)
 - [Confirming remote reads in batches](default-reads.md)
 - [Expiry of records](expiry.md)
+- [Aliases: unique second keys](aliases.md)
 - [Purging tombstones](tombstone-purge.md)
 - [Returning the space and the bytes of purged keys](erasure.md)
 - [Deadlines across a suspension](deadline-clock.md)

@@ -2,6 +2,7 @@ package io.lineal.protocol.alias;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -28,18 +29,11 @@ public record AliasEntry(Key owner, long base, List<Claim> claims) {
    * Returns the entry in the {@link RecordFormat} encoding {@code record}, or null if it is none.
    */
   public static @Nullable AliasEntry parse(byte[] record) {
-    FieldCursor field =
-        RecordFormat.isPresent(record, 0)
-            ? ReservedField.ALIAS_ENTRY.findField(record, RecordFormat.HEADER_BYTES)
-            : null;
-    if (field == null) {
+    byte[] value = readValue(record);
+    if (value.length == 0) {
       return null;
     }
-    byte[] value = field.copyValue();
-    int length = 0;
-    while (length < value.length && value[length] != '\n') {
-      length++;
-    }
+    int length = findNumbersEnd(value);
     try {
       List<Long> numbers =
           Stream.of(new String(value, 0, length, UTF_8).split(" ", -1)).map(Long::valueOf).toList();
@@ -52,6 +46,29 @@ public record AliasEntry(Key owner, long base, List<Claim> claims) {
     } catch (IllegalArgumentException | IndexOutOfBoundsException forged) {
       return null;
     }
+  }
+
+  /** Returns the owner of the entry that {@link #parse} returns, without decoding the claims. */
+  static @Nullable Key findOwner(byte[] record) {
+    byte[] value = readValue(record);
+    int keyOffset = findNumbersEnd(value) + 1;
+    return keyOffset < value.length ? Key.copyOf(value, keyOffset, value.length - keyOffset) : null;
+  }
+
+  private static byte[] readValue(byte[] record) {
+    FieldCursor field =
+        RecordFormat.isPresent(record, 0)
+            ? ReservedField.ALIAS_ENTRY.findField(record, RecordFormat.HEADER_BYTES)
+            : null;
+    return field == null ? Bytes.EMPTY : field.copyValue();
+  }
+
+  private static int findNumbersEnd(byte[] value) {
+    int length = 0;
+    while (length < value.length && value[length] != '\n') {
+      length++;
+    }
+    return length;
   }
 
   public byte[] encodeFields() {

@@ -24,10 +24,10 @@ public final class AliasLookup {
     return entryRead
         .thenCompose(
             result -> {
-              AliasEntry entry = AliasEntry.parse(getEncoding.apply(result));
-              return entry == null
+              Key ownerKey = AliasEntry.findOwner(getEncoding.apply(result));
+              return ownerKey == null
                   ? completedFuture(Optional.<R>empty())
-                  : readOwner.apply(entry.owner()).thenApply(Optional::of);
+                  : readOwner.apply(ownerKey).thenApply(Optional::of);
             })
         .thenApply(
             found ->

@@ -34,8 +34,10 @@ public final class Aliases {
   public static String checkAlias(String alias) {
     Limits.checkRange(
         "the length of an alias in bytes", Utf8.encodeText(alias, "an alias").length, 1, MAX_BYTES);
-    if (alias.chars().anyMatch(character -> Character.isISOControl(character))) {
-      throw new IllegalArgumentException("an alias has a control character");
+    for (int index = 0; index < alias.length(); index++) {
+      if (Character.isISOControl(alias.charAt(index))) {
+        throw new IllegalArgumentException("an alias has a control character");
+      }
     }
     if (alias.indexOf('\uFFFD') >= 0) {
       // Decoders put this character for any invalid bytes, so different inputs would collide.
