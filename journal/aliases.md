@@ -52,10 +52,26 @@ None of these was built. The reasons are arguments, not measurements.
 | Three planted bugs, 60 seeds each | Found in 39 (no condition on the record's write), 44 (none on the entry's) and 43 (local reads) |
 | `lineal check --scenario aliases --sites 3`, once | No violation: 796 writes, 1,367 taken aliases, 1,785 lookups, 96 races won and 8 ended by a fault |
 | `alias-takeover`, once | No violation, but **no alias was lost**, so only `AliasClusterTest` tests the repair, on entries that it deletes itself. A loss needs an entry that is unshipped although a later write of its site has arrived |
-ERASURE_ROW
+| Erasure on two sites with a retention of 15 s: a delete, an expiry and a replacement | The sweep deleted the 4 entries within 10 s. After 1 minute 10 files had an alias, and after 4 minutes 40 s none; a kept alias was in 16 |
 
 Both runs of `lineal check` preceded the second and third fix above.
 
 ## Times
 
-TIMES
+One run on three local sites with one queue node each, on a machine with a load of 150 to 200 on 32 cores, so **only the orders of magnitude mean anything**. Medians of sequential calls, in ms:
+25 writes, 2,000 `ANY` reads and 300 `LATEST` reads of records that the site masters. Small is 200 bytes and one alias; large is 100 kB and 16 aliases of 500 bytes.
+
+| | Insert | With aliases | `ANY` by key | By alias | `LATEST` by key | By alias |
+| --- | --- | --- | --- | --- | --- | --- |
+| Small, Java | 12 | 27 | 0.17 | 0.32 | 0.37 | 0.68 |
+| Small, HTTP | 71 | 81 | 0.11 | 0.16 | 0.84 | 1.00 |
+| Small, Redis | 15 | 85 | 0.04 | 0.08 | 0.25 | 0.67 |
+| Large, Java | 71 | 124 | 0.28 | 0.81 | 0.97 | 1.02 |
+| Large, HTTP | 17 | 132 | 1.06 | 0.70 | 1.21 | 2.38 |
+| Large, Redis | 71 | 176 | 0.34 | 0.54 | 0.78 | 1.17 |
+
+An insert's median depends on how many of the 25 keys have another insert site, at least 60 ms away. The limit for a sign-up is two such round trips, one for all claims and one for the record.
+Importing 50,000 rows took 6.3 s, and 9.9 s with `--alias-column`. `get` took 1.7 s by key and 1.5 s by alias, mostly the JVM's start.
+
+A lookup sends exactly two reads. With 512 in flight from one Java client, though, four pairs of runs gave 113, 294, 302 and 258 thousand reads a second by key, and 47, 103, 83 and 122 by alias: **2.1 to 3.6 times fewer**, against a goal of 2.2.
+A lookup has since stopped decoding the entry's claims; that gain is not measured.
