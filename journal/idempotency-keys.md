@@ -37,9 +37,39 @@ A checkpoint that takes over 65 s, as at a low write rate, has none to store.
 - A model tester read the first version, and saw that one rejection from a time when all clocks were a day ahead would become the floor at the next drain, and refuse all keys for a day. Rejections over 10 minutes ahead no longer count.
 - I had guessed that the deletion limit (E6) never falls, and could bound a lost site's keys after a backward step. It follows a confirmed clock down. Survivors now report the newest key that they have seen of that site.
 
+Bugs that were planted in the core, each run with 120 seeds that all have keys. Without one, no seed failed.
+
+| Planted bug | Seeds with a second result |
+| --- | --- |
+| A checkpoint stores no results | 15 |
+| A move omits the rejections that are ordered and not committed | 23 |
+| A copy to a standby has no floor for rejections | 2 |
+| The move of an insert record, and a release, have none | 8 |
+
+`idempotency` and `idempotency-takeover` each passed once, with three sites, 2,423 and 3,854 keyed writes, and 5,076 and 8,321 repeats that got a result, `KEY_REUSED` or `KEY_EXPIRED`.
+
 ## What remains
 
 - If clocks are ahead for so long that keys from then are forgotten, the floor stays ahead after the correction, and no command lowers it. A floor with a gap would avoid that, and would have to merge in moves and memberships.
 - A standby's copy could carry rejections if the table had the keys, and not only their hashes.
 
 ## Cost
+
+A keyed mutation logs 16 more bytes, and a rejection 57 and its key. Once a cluster has a floor, each move and each copied record has 12 more bytes, and 40 for each result.
+
+One site with two storage nodes and one queue node, and the client, shared four cores of a machine with a load average of 60 to 100. So the ranges are wide, and a key's own cost is below the noise.
+Each cell is the range of three alternating runs: the median latency in ms, and both storage nodes' CPU time per write in µs. 32 connections wrote values of 100 bytes, or two wrote 200 KB.
+
+| | Without a key | With a key | A repeat | A failed condition without a key | With a key |
+| --- | --- | --- | --- | --- | --- |
+| Java, 100 B | 1.7-4.9; 101-298 | 1.8-4.0; 78-306 | 0.5-0.7; 14-39 | 0.9-1.1; 33-63 | 2.7-5.6; 89-189 |
+| HTTP, 100 B | 3.8-7.1; 156-204 | 2.8-4.2; 154-201 | 0.7-1.1; 70-85 | 1.9-2.3; 133-161 | 7.0-8.5; 195-280 |
+| Redis, 100 B | 4.2-7.6; 150-178 | 3.9-6.4; 154-155 | 0.9-1.3; 59-105 | 1.2-2.0; 75-99 | 4.4-8.7; 185-225 |
+| Java, 200 KB | 3.6-4.9; 2,800-3,050 | 3.0-4.5; 2,400-2,650 | 0.4-1.1; 250-700 | | |
+| HTTP, 200 KB | 7.0-7.8; 5,500-6,000 | 6.5-8.5; 4,900-7,950 | 3.4-3.8; 3,650-5,300 | | |
+| Redis, 200 KB | 6.0-7.2; 2,900-3,200 | 6.5-7.3; 2,850-3,700 | 0.7-1.3; 600-800 | | |
+
+The largest gap is a failed condition, which with a key takes a commit in place of a fence check. That is the price of recording it.
+
+With heaps of 384 MiB and 30,000 keyed increments a second, the site took 745,837 keys, as its limit predicts, and then refused new ones with `KEY_LIMIT` until the first had expired.
+A node that was killed with full tables was ready again after 13 s, and none ran out of memory. 150,000 keyed writes a second were not run.
