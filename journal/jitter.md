@@ -51,15 +51,26 @@ The kernel has no `netem`, so the network had no jitter of its own.
 | --- | --- | --- |
 | Refused, of 2.4 million | 8,073, all by `client_throttle` | 0 |
 
-For a real overload, two storage nodes shared one core. The cells have the thousands served per second, and the p99 in ms of `ANY` reads, `LATEST` reads and writes. "After" preceded the limit of 40%, and had 50%.
+For a real overload, two storage nodes shared one core. The cells have the thousands served per second, and the p99 in ms of `ANY` reads, `LATEST` reads and writes. "After" is 246f875a.
 
 | Offered | Before | After |
 | --- | --- | --- |
-| The first 4 s of 400,000/s | 139; 231, 492, 510 | 175; **1,180, 1,548, 1,614**, and 61 unknown outcomes |
-| The next 8 s | 212; 54, 76, 96 | 195; 54, 74, 93 |
-| 800,000/s | 212; 69, 87, 104 | 185; 94, 125, 148 |
+| The first 4 s of 400,000/s | 139; 231, 492, 510 | 161; **987, 999, 1,045** |
+| The next 8 s | 212; 54, 76, 96 | 204; 55, 81, 100 |
+| 800,000/s | 212; 69, 87, 104 | 221; 74, 93, 110 |
 
-**The price is the onset.** For the first 3 s of an overload, accepted requests wait for about half of their timeout instead of a quarter. Nothing can tell those seconds from a machine that is slow for a while.
+No write had an unknown outcome. With a limit of 50% of the timeout instead of 40%, 61 had one during the onset.
+
+On idle 32-core machines, with a core for each node, the new code **misses the goal of 100 ms**. These are single runs on two hosts, whose speeds differ by about 15%. The cells have the thousands served per second, and the `ANY` p99 in ms.
+
+| Offered | c307f583 | 982ccde9 |
+| --- | --- | --- |
+| 1,000,000/s, from 4 to 12 s | 884; 38 | 734; **142** |
+| 2,000,000/s | 841; 181 | 707; 239, and 533 for `LATEST` |
+
+I suspect that a generator near its own limit lets the queue run empty, so that the target delay grows to 80 ms. A trace on the shared machine showed that, but none was taken in these runs.
+
+**The other price is the onset.** For the first 3 s of an overload, accepted requests wait for up to half of their timeout instead of a quarter. Nothing can tell those seconds from a machine that is slow for a while.
 
 ## Slow nodes
 
