@@ -25,7 +25,74 @@ Wrong guesses: the page pool's background thread, uninitialized memory, and the 
 | Simulator, seeds 0 to 299 | Event counts and coverage, with another hash seed, and with other identity hashes | Equal |
 | The simulator's 628 scripted tests | Event counts of those that extend `ScriptedScenario`, with both changed | Equal, and all passed |
 | Ledger and fence check simulations, 2,000 seeds each | The next random number after each run, with both changed | Equal |
+| The alias simulation, 60 seeds | The counts of results, with another hash seed | Equal |
+| `PowerLossTest` with encryption, 8 cases | The next random number, in three runs | Equal |
 | lineal-store's 233 tests | Three runs with the fixed hash seed | All passed |
 
 So `loadsStayParallelIfTheBacklogExceedsTheCache` cannot fail by chance. A change of the core's timing can fail it, and then does so in every run.
 The queue's tests on real threads and processes were not repeated.
+
+## Idempotency keys and aliases
+
+An outside checker judged HTTP, Redis and Java calls at three sites against the change feed, which supplied each key's versions. The scripts are not in the repository.
+Keyed writes were repeated at other sites and through other interfaces: at once, concurrently, with another body, and up to 75 s later. 24 records competed for 30 aliases, and 2 to 6 new records raced for up to five at a time.
+The load average was 20 to 160 on 32 cores, so no run judges a latency.
+
+| Promise | Check |
+| --- | --- |
+| A keyed write is applied at most once | Each write leaves its ID in a field or a sum. Deletes are only counted, and moves only compared by their replies |
+| A repeat gets the first result | All results of a key agree in outcome, version, sum, alias and master site, and with the feed |
+| Another request with the key fails | At most one of the two takes effect or gets a result |
+| A refusal is true | No write whose attempts were all refused or rejected has a version |
+| At most one record has an alias | The intervals in which two records certainly had it do not overlap |
+| Aliases change with the fields | Each version's list follows from its write, and a version without a write changes nothing |
+| One of concurrent claims wins | No race has two winners, and one whose writes all got a result has one |
+| "Taken" and `LATEST` lookups are true | Another record may have had the alias during the call; no miss while one certainly had it; no replaced version |
+| No alias stays blocked | At the end, every alias without a record is claimed again |
+
+The checker reported each of seven kinds of altered history. Calls that overlap a takeover are judged only for double application, true refusals and `SITES 2`.
+Unless a row says otherwise, the faults are kills, pauses, cuts, slow links and nodes, empty and old disks, drains, and steps of the wall clock by 4 s to a day at a node, a site or everywhere.
+
+| Code | Load | Faults | Calls |
+| --- | --- | --- | --- |
+| Aliases, just before 189bfd15 | Aliases | 0 | 15,574 |
+| The same | Aliases | 22 | 52,103 |
+| Keys, just before 1985f5a4 | Keys | 19 | 75,294 |
+| The same, with aliases | Both, with a tombstone retention of 15 s | 0 | 83,739 |
+| The same | Both | 26 | 103,662 |
+| The same | Both: a takeover, kills, pauses and cuts | 10 | 95,329 |
+| d7dab306 | Both, with backups: slow nodes and links, kills, pauses and cuts | 16 | 42,401 |
+| e0e25e31 | Both | 25 | 78,325 |
+| b71ebf44 | Both: a takeover, a drain, kills, pauses and cuts, with the short retention | 19 | 56,100 |
+
+No write was applied twice or lost, no two results of a key differed, no alias had two records or stayed blocked, and no lookup was wrong.
+One more takeover run could not be judged, because its feed was read afterwards and skipped. No takeover happened to lose an alias, so `verify --repair` did not run on one.
+
+| Finding | State |
+| --- | --- |
+| One node that starts with its clock ahead forgets the results in its checkpoint and log. When it leads, repeats of applied writes are refused as expired: 6 of 12 at an age of 21 s, and none with a right clock | Fixed as [bug 852](bugs/852-start-with-clock-ahead-forgets-keys.md) |
+| A keyed write with aliases got 412 with a version that met its condition, 33 times | Fixed in e0e25e31, and not seen again |
+| From another site, a write with aliases failed 3 of 5 times while its record took 20 other writes a second | Changed in 1cdfa1b0 |
+| A Redis string with an alias refused `INCR` and took `HSET` | Changed in 1cdfa1b0 |
+| `+` was a space in `?alias=`, and a plus sign in `/v1/aliases/` | Refused since 1cdfa1b0 |
+| From reading: one failed keyed write during a forward step of all clocks could later raise the key floor by that step | Changed before 1985f5a4; the rest is a documented limit |
+| A replacement by an identity with key prefixes frees aliases that it cannot see | Documented |
+| After a drain, a repeat of a write that had changed nothing on an absent key is refused as expired | Documented |
+| Seed 7000392 with keys in every seed, at c1e007a5: "stale UNCHANGED" | The simulator's checker was wrong. It judged a repeat at a site that was taken over by the floor of the first attempt at a survivor |
+
+The simulator ran new seeds at c1e007a5: 2,300 with keys in every seed, 800 of them with more takeovers, lost sites, purges and expiry, and 2,000 of the alias simulation. Only that one failed.
+On a secured cluster at d7dab306, a key gave one result through HTTP, Redis and Java at both sites, and another for a second identity. Identities with prefixes or allowed fields saw no other alias in reads, lookups or `watch`.
+
+## Gaps of the second check
+
+| Gap | Result |
+| --- | --- |
+| Slow nodes, hedged reads, and the fixes of bugs 660 and 670 | The general history at d7dab306: 406,337 calls, with 7 nodes stopped for 90% of the time, 2 pauses, 2 cuts of 25 to 45 s, and 2 restarts of a site with one clock a day behind. The checker assumes exact clocks, and reported three times to live that ended 32 to 36 ms early while a clock was wrong, within the tolerance of 2 s. It reported nothing else. Nodes logged handovers for slowness in another run with the same fault; no counter shows that a read was hedged or that the credit of bug 670 was used |
+| Compressed backups, `restore --part`, `--key` and `--prefix` | Five increments were taken under faults. A restore in three parts to a time within the load equalled the feed at that time: 442 records and 208 aliases. Two prefixes and a key from an earlier time did too, except for one record whose alias another had, as documented. The summary counts that one as "written meanwhile" |
+| Seed 5001102, and the placeholder | [Bug 850](bugs/850-last-voter-confirms-backward-step.md) and [bug 851](bugs/851-delta-removes-awaited-placeholder.md), both fixed |
+| `OutboundStream.mayReplay` | Still untested. Without it, 3,000 seeds with lost sites, half of them with takeovers, replayed 102 runs that it forbids, and all passed. A scripted relay of a lost incarnation passed with and without it, and was dropped |
+| The slow queue node of bug 93 | Still without an expected failure. It has not been reproduced, and the part that a simulation shows is a limit |
+
+## Not run
+
+The SDKs' retries, which were only read. A rebuild of a site, a full table of results, and a rolling upgrade with keys or aliases on processes. The sweep of unused entries, and `import --alias-column`.

@@ -272,6 +272,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [670](670-throttled-leader-drops-awaited-record.md) | A throttled leader dropped the record that a request awaited | fixed |
 | [850](850-last-voter-confirms-backward-step.md) | A replica that became the only voter adopted a backward step of its wall clock | fixed |
 | [851](851-delta-removes-awaited-placeholder.md) | A waiter's delta removed the placeholder that a later waiter expected | fixed |
+| [852](852-start-with-clock-ahead-forgets-keys.md) | A replica that started with its clock ahead forgot its idempotency keys | fixed |
 
 ## Leads
 

@@ -67,7 +67,8 @@ final class ReplyChecker {
           replyDueNanos,
           nodeFloor,
           siteFloor,
-          first.latestFloor);
+          // The floor of an attempt at a site that was taken over is 0.
+          Math.min(first.latestFloor, latestFloor));
     }
   }
 

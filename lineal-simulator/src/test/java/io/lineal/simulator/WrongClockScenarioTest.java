@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
@@ -45,6 +46,47 @@ class WrongClockScenarioTest extends ScriptedScenario {
       environment.loop.runFor(20 * MILLISECOND);
     }
 
+    assertThat(awaitVersion(client.write(0, write))).isEqualTo(version);
+  }
+
+  @Test
+  void idempotencyKeyOutlastsTheStartOfAReplicaWhoseClockIsAhead() {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            KEY,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            Operation.UPDATE,
+            encodeField("name"),
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            /* masterSite= */ 0);
+    long fingerprint = IdempotencyStamp.computeFingerprint(request);
+    Write write =
+        cluster.timelines.registerWrite(
+            request.withStamp(
+                new IdempotencyStamp(environment.getTrueMillis(), fingerprint, /* tag= */ 0)));
+    long version = awaitVersion(client.write(0, write));
+    Node leader = cluster.selectLeader(0);
+    Node standby =
+        cluster.getNodes(0).stream().filter(node -> node != leader).findAny().orElseThrow();
+
+    standby.crash();
+    standby.setExpiryClockError(YEAR_MILLIS);
+    // The replay then ends before the replica has read another clock.
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source == standby || target == standby,
+            /* buffersMessages= */ false);
+    standby.start();
+    environment.loop.runFor(SECOND);
+    heal.run();
+    environment.loop.runFor(5 * SECOND);
+    leader.crash();
+    waitUntil(standby::isLeader);
+
+    write.request = write.request.withAttempt(0, environment.loop.getNanos() + TIMEOUT);
     assertThat(awaitVersion(client.write(0, write))).isEqualTo(version);
   }
 

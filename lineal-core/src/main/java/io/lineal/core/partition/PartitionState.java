@@ -371,7 +371,10 @@ public final class PartitionState {
 
   void finishEntry(LogEntry entry) {
     keyedResults.getFloor().handleEntry(getMembership(), entry.membership(), entry.createdMillis());
-    keyedResults.removeExpired();
+    // E4: the clock of a replica that has just started may be ahead.
+    if (!runtime.expiryClock().isAwaitingPeers() || !keyedResults.hasRoom()) {
+      keyedResults.removeExpired();
+    }
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     exportedSequence = entry.exportedSequence();
     history.addEntry(getPosition(), entry.bytes());
