@@ -136,6 +136,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The CPU that a lightly loaded cluster uses](fixed-cost.md)
 - [The fixed CPU cost, and a shard's cycles](event-loop-cycles.md)
 - [Cycles on a slow network](slow-networks.md)
+- [Attempts at a cheaper main job](cheaper-cycles.md)
 - [What many partitions cost](many-partitions.md)
 - [Steady replicas: one timer and one heartbeat per shard](steady-replicas.md)
 - [Memory that a shard's partitions share](pooled-memory.md)
