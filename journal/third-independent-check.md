@@ -64,6 +64,7 @@ Unless a row says otherwise, the faults are kills, pauses, cuts, slow links and 
 | d7dab306 | Both, with backups: slow nodes and links, kills, pauses and cuts | 16 | 42,401 |
 | e0e25e31 | Both | 25 | 78,325 |
 | b71ebf44 | Both: a takeover, a drain, kills, pauses and cuts, with the short retention | 19 | 56,100 |
+| f8d0e09d | Both | 27 | 66,820 |
 
 No write was applied twice or lost, no two results of a key differed, no alias had two records or stayed blocked, and no lookup was wrong.
 One more takeover run could not be judged, because its feed was read afterwards and skipped. No takeover happened to lose an alias, so `verify --repair` did not run on one.
@@ -72,8 +73,8 @@ One more takeover run could not be judged, because its feed was read afterwards 
 | --- | --- |
 | One node that starts with its clock ahead forgets the results in its checkpoint and log. When it leads, repeats of applied writes are refused as expired: 6 of 12 at an age of 21 s, and none with a right clock | Fixed as [bug 852](bugs/852-start-with-clock-ahead-forgets-keys.md) |
 | A keyed write with aliases got 412 with a version that met its condition, 33 times | Fixed in e0e25e31, and not seen again |
-| From another site, a write with aliases failed 3 of 5 times while its record took 20 other writes a second | Changed in 1cdfa1b0 |
-| A Redis string with an alias refused `INCR` and took `HSET` | Changed in 1cdfa1b0 |
+| From another site, a write with aliases failed 3 of 5 times while its record took 20 other writes a second | Fixed in 1cdfa1b0: 0 of 5, also at 50 a second |
+| A Redis string with an alias refused `INCR` and took `HSET` | Fixed in 1cdfa1b0 |
 | `+` was a space in `?alias=`, and a plus sign in `/v1/aliases/` | Refused since 1cdfa1b0 |
 | From reading: one failed keyed write during a forward step of all clocks could later raise the key floor by that step | Changed before 1985f5a4; the rest is a documented limit |
 | A replacement by an identity with key prefixes frees aliases that it cannot see | Documented |
