@@ -18,6 +18,7 @@ import io.lineal.client.WriteResult;
 import io.lineal.cluster.FileTrees;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.encryption.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,6 +148,7 @@ class SiteCommandTest extends SiteLossFixture {
   private List<String> listRestoredKeys() throws IOException {
     List<String> keys = new ArrayList<>();
     RestorePoint.select(getBackupDirectory(), null)
+        .withKeyring(Keyring.load(secured.getSecurityDirectory().getMasterKeyFile()))
         .readRecords(cluster.getDirectory(), record -> keys.add(record.getKey().toString()));
     return keys;
   }
