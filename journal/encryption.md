@@ -81,9 +81,43 @@ So a site that is created by a node with an active key gets the mark that keeps 
 
 There is no configuration key. The file's presence needs no restart, and 0.2.1 has nothing to refuse.
 
+## The cost in a cluster
+
+**The goal of 5% was missed, in the only pair of runs.** 982ccde9 on 32 idle cores, with nothing stolen: one site, 4 partitions, 4 threads and 600 MiB of cache a node, 3 million records of `dense-site.toml`,
+120,000 operations/s, 60 s of warm-up and 60 s measured. Both runs have TLS, and the first ran `encryption disable` before its load.
+
+| | µs per operation | Storage; queue | Operations/s per core | Disk bytes per write | Local read p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Plaintext files | 28.27 | 23.68; 4.59 | 35,377 | 3,839 | 4.8 |
+| Encrypted | 29.88 (+5.7%) | 25.20; 4.67 | 33,473 (-5.4%) | 3,904 | 5.0 |
+
+In a profile of that workload at 30,000 operations/s on a busy machine, the cipher had 4.3% of the storage nodes' samples:
+
+| Caller | Share of all samples |
+| --- | --- |
+| Cache misses decrypt | 1.41% |
+| The cleaner decrypts | 1.16% |
+| Records are encrypted | 0.82% |
+| The cleaner encrypts records that it moves unchanged | 0.63% |
+| Deltas are encrypted | 0.23% |
+| Log entries, summaries and manifests | Under 0.1% |
+
+What stands in the way is the JDK's fixed cost for each call: it builds its GHASH state again, and compares the key twice. Two options remain, neither built:
+
+- A nonce that is stored in the entry would let the cleaner move an unchanged record without either call. That is about a quarter of the cipher's time, for 8 more bytes an entry. An entry would no longer be bound to its location, and no rotation could use it.
+- Lengths that are multiples of 256 took 0.6 to 0.7 µs, against 0.9 for 1,200 bytes. Padding to them would cost about a tenth of the disk.
+
+Whether TLS costs more than in 0.2.1 is not settled. One round on a machine with a load average of over 100, with one site at 50,000 operations/s of `peak.toml`'s mix, gave in µs per operation:
+
+| | Plaintext: storage; queue | TLS: storage; queue |
+| --- | --- | --- |
+| 8485320a | 14.99; 6.60 | 16.62; 8.84 |
+| This build, without encryption | 16.00; 7.30 | 17.48; 10.60 |
+
 ## Tests
 
 - `PowerLossTest` and `DiskFaultTest` also run encrypted and during rotations. The marker searches are in `EncryptionTest`, after every write of a store, in `EncryptedLogTest`, and in `EncryptionAtRestTest` with real processes. Each has a control that finds the markers.
 - One site with 500,000 records rotated its key under 8,000 operations/s of `dense-site.toml`, with `feed.retention_time = 0` on a busy machine: no error, failover or violation. Its 1,344 MiB of stores took under 47 s, and the queue's files were done after 83 s.
 - `check --scenario key-rotation --sites 2 --rate 200` passed with 565,997 operations, 11 faults and 28 copies.
-- A full backup of those records took 15.4 s of user CPU time encrypted, and 14.8 s in plaintext, in one run each.
+- `check --scenario upgrade --secure`, with a key file from the start, upgraded from 0.2.1, rolled back and upgraded again. `status` said `off` until `finalize`, and then showed the plaintext shrink. My timeout ended that run before it checked its history.
+- A full backup of the 500,000 records took 15.4 s of user CPU time encrypted, and 14.8 s in plaintext, in one run each.
