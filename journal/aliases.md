@@ -74,4 +74,5 @@ An insert's median depends on how many of the 25 keys have another insert site, 
 Importing 50,000 rows took 6.3 s, and 9.9 s with `--alias-column`. `get` took 1.7 s by key and 1.5 s by alias, mostly the JVM's start.
 
 A lookup sends exactly two reads. With 512 in flight from one Java client, though, four pairs of runs gave 113, 294, 302 and 258 thousand reads a second by key, and 47, 103, 83 and 122 by alias: **2.1 to 3.6 times fewer**, against a goal of 2.2.
-A lookup has since stopped decoding the entry's claims; that gain is not measured.
+After a lookup had stopped decoding the entry's claims, a second run, on 3 cores of the busy machine, gave 2.3, 2.6, 2.6 and 3.0 times fewer. So that goal holds for the count of reads, and not for one client's throughput.
+I have no profile that shows why. On an idle machine, one import of 100,000 rows took 3.6 s, and one with `--alias-column` 6.0 s.
