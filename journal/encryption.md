@@ -107,12 +107,13 @@ What stands in the way is the JDK's fixed cost for each call: it builds its GHAS
 - A nonce that is stored in the entry would let the cleaner move an unchanged record without either call. That is about a quarter of the cipher's time, for 8 more bytes an entry. An entry would no longer be bound to its location, and no rotation could use it.
 - Lengths that are multiples of 256 took 0.6 to 0.7 µs, against 0.9 for 1,200 bytes. Padding to them would cost about a tenth of the disk.
 
-Whether TLS costs more than in 0.2.1 is not settled. One round on a machine with a load average of over 100, with one site at 50,000 operations/s of `peak.toml`'s mix, gave in µs per operation:
+Whether TLS costs more than in 0.2.1 is not settled. Runs on a machine with a load average of about 100, with one site at 50,000 operations/s of `peak.toml`'s mix, gave in µs per operation:
 
 | | Plaintext: storage; queue | TLS: storage; queue |
 | --- | --- | --- |
 | 8485320a | 14.99; 6.60 | 16.62; 8.84 |
 | This build, without encryption | 16.00; 7.30 | 17.48; 10.60 |
+| 8485320a again | 12.84; 5.59 | 17.97; 8.97 |
 
 ## Tests
 
