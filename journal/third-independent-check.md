@@ -94,6 +94,19 @@ On a secured cluster at d7dab306, a key gave one result through HTTP, Redis and 
 | `OutboundStream.mayReplay` | Still untested. Without it, 3,000 seeds with lost sites, half of them with takeovers, replayed 102 runs that it forbids, and all passed. A scripted relay of a lost incarnation passed with and without it, and was dropped |
 | The slow queue node of bug 93 | Still without an expected failure. It has not been reproduced, and the part that a simulation shows is a limit |
 
+## A review of the changes since 5440e196
+
+Another model tester read every changed test and checker, the new formats and the manual. It ran only the simulator.
+
+| Subject | Result |
+| --- | --- |
+| The checker's exemption for a keyed repeat of a purged version | The reply is right: it must equal the logged result, and the replica's cursor covers the delete. But the exemption also accepted a store with an earlier version of the key. It now needs an absent key. That passed the 1,000 default seeds, 1,000 with keys, and the properties of 150 with keys and purges |
+| The other changed tests | None lost an assertion about code that still exists. The model of a replacement without fields was corrected to what the master already did |
+| A writer that waits 10 s while a majority answers | No promise is affected. One hung queue node leaves a majority that commits, and without an answering majority the timeout is still 2 s |
+| The impairments of [the changes for jitter](jitter.md#two-impairments-that-load-caused) | **They weaken P22**, whose 2 s no longer hold for a cut of only the outbound direction, or a full cache on a disk that still writes. The promise and the changelog now say so. Neither case was timed on processes |
+| The previous format level | Keys, aliases, key floors, encryption and delay reports are refused or absent there. An overload's cause uses a count that 0.2.1 ignores. It rejects a write frame with a key or an alias, and so stores neither |
+| Data of 0.2.1 | Only a key or field name that starts with a zero byte and `lineal:alias` can be taken for an alias, as the changelog says. No command looks for such names before an upgrade, and afterwards the record under such a key can be neither written nor deleted |
+
 ## Not run
 
 The SDKs' retries, which were only read. A rebuild of a site, a full table of results, and a rolling upgrade with keys or aliases on processes. The sweep of unused entries, and `import --alias-column`.

@@ -193,10 +193,14 @@ final class ReplyChecker {
     };
   }
 
-  /** T7, G7: a result can outlive the tombstone that covered its version at this replica. */
+  /**
+   * T7, G7: a result can outlive the tombstone that covered its version at this replica. The key
+   * must then be absent from the store, because an earlier version there has been brought back.
+   */
   private boolean isRepeatOfPurgedVersion(Attempt attempt, Reply reply) {
     return attempt.isKeyed
         && reply.record().length > 0
+        && attempt.node.getStore().peekVersion(attempt.key) == 0
         && timelines.getTimeline(attempt.key).getCommits().stream()
             .anyMatch(
                 commit ->
