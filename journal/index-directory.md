@@ -18,7 +18,7 @@ its leaf and scans half of it.
 | --- | --- |
 | One sorted array of all leaves, with their key prefixes | Not built. Each split moves half of the array: by arithmetic 5 s of a restart at 12 million keys, and quadratic beyond |
 | **An array for each slot** (`LeafDirectory`) | Built. In the dense site's profile, the search fell from 9.6 to 2.4% of a node's CPU, and the whole lookup from 15 to 10% |
-| Loading the leaves of a batch of keys ahead | Not built. A leaf is 64 cache lines, more than a core has misses in flight, so the copy is bound by bandwidth |
+| Loading the leaves of a batch of keys ahead | Not built then, but [later](uncached-apply.md). A leaf is 64 cache lines, more than a core has misses in flight, so the copy is bound by bandwidth |
 | Restart points within a leaf | Not built. Every edit would have to move their offsets |
 | **Leaves of about 1 KiB** (`LeafList`) | Built. A split needs room for three entries and a key may have 1 KiB, so keys over 128 bytes have a second list with 4 KiB leaves |
 

@@ -63,10 +63,12 @@ public final class FieldMerger {
     return record;
   }
 
-  /** Returns one delta with the effect of {@code earlier} followed by {@code later}. */
-  public static byte[] combineDeltas(byte[] earlier, byte[] later, int offset) {
-    return new FieldMerger(earlier, later, offset + HEADER_BYTES, true)
-        .writeDeltaResult(Bytes.EMPTY);
+  /**
+   * Returns a merger whose {@link #writeDeltaResult} is one delta with the effect of {@code
+   * earlier} followed by {@code later}.
+   */
+  public static FieldMerger combineDeltas(byte[] earlier, byte[] later, int offset) {
+    return new FieldMerger(earlier, later, offset + HEADER_BYTES, true);
   }
 
   /**

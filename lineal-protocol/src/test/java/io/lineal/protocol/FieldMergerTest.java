@@ -74,7 +74,7 @@ class FieldMergerTest {
     byte[] earlier = createRecord(encodeChanges(earlierChanges), 2);
     byte[] later = createRecord(encodeChanges(laterChanges), 3);
 
-    byte[] combined = FieldMerger.combineDeltas(earlier, later, 0);
+    byte[] combined = FieldMerger.combineDeltas(earlier, later, 0).writeDeltaResult(Bytes.EMPTY);
 
     assertThat(FieldMerger.applyDelta(record, combined, 0))
         .isEqualTo(FieldMerger.applyDelta(FieldMerger.applyDelta(record, earlier, 0), later, 0));

@@ -34,9 +34,15 @@ final class WriteBackBenchmark {
   private static final int ROUND_SECONDS = Integer.getInteger("roundSeconds", 200);
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 4);
   private static final int SEGMENT_BYTES = Integer.getInteger("segmentBytes", Segment.MAX_BYTES);
+  private static final int BATCH_SIZE = Integer.getInteger("batchSize", 32);
+
+  /** A low number gives a small store the long slots of a large one. 0 uses all slots. */
+  private static final int HASH_TAG_COUNT = Integer.getInteger("hashTags", 0);
+
+  /** As many keys as the applier prefetches together. */
+  private static final int GROUP_SIZE = 16;
 
   private static final int FIELD_COUNT = 16;
-  private static final int BATCH_SIZE = 32;
   private static final int HOT_SET_SECONDS = 60;
   private static final Duration REPLAYED_BATCH_DURATION = Duration.ofNanos(100_000);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -68,7 +74,9 @@ final class WriteBackBenchmark {
     for (int round = 0; round < ROUND_COUNT; round++) {
       benchmark.measureRound();
     }
-    benchmark.measureRestart();
+    if (!Boolean.getBoolean("skipRestart")) {
+      benchmark.measureRestart();
+    }
   }
 
   private SimulatedMachine openMachine() throws IOException {
@@ -147,8 +155,10 @@ final class WriteBackBenchmark {
       changes.add(createRecord(index, random.nextInt(14) == 0 ? -1 : 1 << first | 1 << second));
     }
     long startNanos = getCpuNanos();
-    machine.store.prefetch(keys);
     for (int index = 0; index < BATCH_SIZE; index++) {
+      if (index % GROUP_SIZE == 0) {
+        machine.store.prefetch(keys.subList(index, Math.min(index + GROUP_SIZE, BATCH_SIZE)));
+      }
       applyChange(keys.get(index), changes.get(index));
     }
     applyNanos += getCpuNanos() - startNanos;
@@ -216,7 +226,8 @@ final class WriteBackBenchmark {
   }
 
   private static Key createKey(int index) {
-    return Key.of("b123456:" + HexFormat.of().toHexDigits(index, 10));
+    String prefix = HASH_TAG_COUNT == 0 ? "b123456:" : "{" + index % HASH_TAG_COUNT + "}:";
+    return Key.of(prefix + HexFormat.of().toHexDigits(index, 10));
   }
 
   /** Returns the fields in {@code fieldMask}. Half of each value is incompressible. */

@@ -148,6 +148,20 @@ public final class Applier {
     running = false;
   }
 
+  /**
+   * Sets {@code keys} to those of the next changes, up to the first without a record, and at most a
+   * group and {@code maxCount}. It does not consume {@code changes}.
+   */
+  static void listGroupKeys(ChangeReader changes, int maxCount, List<Key> keys) {
+    keys.clear();
+    ChangeReader ahead = changes.copy();
+    while (keys.size() < Math.min(maxCount, GROUP_SIZE)
+        && ahead.hasNext()
+        && ahead.peek().hasRecord()) {
+      keys.add(ahead.next().getKey());
+    }
+  }
+
   /** Applies and consumes the next few changes, or returns false at a record that is not cached. */
   private boolean applyGroup(ChangeReader changes, boolean isAhead) {
     if (changes.peek().raisesCursor()) {
@@ -164,11 +178,7 @@ public final class Applier {
       }
       return true;
     }
-    groupKeys.clear();
-    ChangeReader ahead = changes.copy();
-    while (groupKeys.size() < GROUP_SIZE && ahead.hasNext() && ahead.peek().hasRecord()) {
-      groupKeys.add(ahead.next().getKey());
-    }
+    listGroupKeys(changes, GROUP_SIZE, groupKeys);
     store.prefetch(groupKeys);
     for (int index = 0; index < groupKeys.size(); index++) {
       Key key = groupKeys.get(index);

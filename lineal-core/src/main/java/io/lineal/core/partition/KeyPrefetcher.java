@@ -5,7 +5,9 @@ import io.lineal.core.format.ChangeReader;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ final class KeyPrefetcher {
   private final Records records;
   private final Supplier<Stream<ChangeReader>> unappliedChanges;
   private final Set<Key> pendingKeys = new HashSet<>();
+  private final List<Key> groupKeys = new ArrayList<>();
 
   /** The changes after the {@link #examinedCount} next ones. Empty while that is 0. */
   private final ArrayDeque<ChangeReader> unexaminedChanges = new ArrayDeque<>();
@@ -75,19 +78,30 @@ final class KeyPrefetcher {
         && examinedCount < windowSize
         && pendingKeys.size() < MAX_PENDING_LOAD_COUNT) {
       if (unexaminedChanges.getFirst().hasNext()) {
-        examineChange(unexaminedChanges.getFirst().next());
+        examineGroup(unexaminedChanges.getFirst());
       } else {
         unexaminedChanges.removeFirst();
       }
     }
   }
 
-  private void examineChange(Change change) {
-    if (!change.hasRecord()) {
+  /** Consumes the next few changes, whose lookups the store overlaps. */
+  private void examineGroup(ChangeReader changes) {
+    int maxCount =
+        Math.min(windowSize - examinedCount, MAX_PENDING_LOAD_COUNT - pendingKeys.size());
+    Applier.listGroupKeys(changes, maxCount, groupKeys);
+    if (groupKeys.isEmpty()) {
+      changes.next(); // It has no record.
       return;
     }
+    store.prefetch(groupKeys);
+    for (Key key : groupKeys) {
+      examineChange(key, changes.next());
+    }
+  }
+
+  private void examineChange(Key key, Change change) {
     examinedCount++;
-    Key key = change.getKey();
     if (records.findForChange(key, change) == RecordStore.NOT_CACHED && pendingKeys.add(key)) {
       store.load(key, () -> pendingKeys.remove(key));
     }

@@ -17,7 +17,8 @@ import java.util.Arrays;
 /**
  * The memory of the cached entries. Each size class is a dense array of cells: freeing a cell moves
  * the last one into the gap. So there is no external fragmentation, and a class that shrinks gives
- * its pages to those that grow.
+ * its pages to those that grow. A large class keeps a few gaps for its next allocations, because a
+ * move costs several CPU cache misses (journal/uncached-apply.md).
  *
  * <pre>
  * offset  0  i32  key hash
@@ -51,10 +52,17 @@ final class CellHeap {
   /** Differs from every negative handle, whose use must fail. */
   private static final long NO_CELL = Long.MIN_VALUE;
 
-  private static final int CACHE_LINE_BYTES = 64;
+  /** Gaps do not count as used, so they may add this part to the memory. */
+  private static final int CELLS_PER_GAP = 256;
+
+  private static final int MAX_GAP_COUNT = 64;
+  private static final long[] NO_GAPS = {};
 
   private final PagedBuffer[] buffers = new PagedBuffer[SizeClasses.COUNT];
   private final int[] cellCounts = new int[SizeClasses.COUNT];
+  private final long[][] gaps = new long[SizeClasses.COUNT][];
+  private final int[] gapCounts = new int[SizeClasses.COUNT];
+  private final int prefetchBytes;
   private final MoveListener moveListener;
   private long usedBytes;
 
@@ -72,7 +80,10 @@ final class CellHeap {
     void onMove(long oldCell, long newCell);
   }
 
-  CellHeap(PagePool pool, MoveListener moveListener) {
+  /** Creates a heap whose {@link #loadCellStart} loads {@code prefetchBytes} at most. */
+  CellHeap(PagePool pool, int prefetchBytes, MoveListener moveListener) {
+    this.prefetchBytes = prefetchBytes;
+    Arrays.fill(gaps, NO_GAPS);
     Arrays.setAll(buffers, _ -> new PagedBuffer(pool));
     this.moveListener = moveListener;
   }
@@ -80,8 +91,14 @@ final class CellHeap {
   /** Returns an unreferenced cell whose value is uninitialized. */
   long allocate(int hash, int id, byte[] key, int valueLength) {
     int sizeClass = SizeClasses.getSizeClass(HEADER_BYTES + key.length + valueLength);
-    long cell = (long) sizeClass << INDEX_BITS | cellCounts[sizeClass];
-    changeCellCount(sizeClass, 1);
+    long cell;
+    if (gapCounts[sizeClass] > 0) {
+      cell = gaps[sizeClass][--gapCounts[sizeClass]];
+    } else {
+      changeCellCount(sizeClass, 1);
+      cell = getLastCell(sizeClass);
+    }
+    usedBytes += getCellBytes(cell);
     long header = getHeaderAddress(cell);
     ALL.set(JAVA_INT_UNALIGNED, header, hash);
     ALL.set(JAVA_INT_UNALIGNED, header + ID, id);
@@ -94,15 +111,40 @@ final class CellHeap {
     return cell;
   }
 
+  /** Frees {@code cell}, which may move other cells. */
   void free(long cell) {
     int sizeClass = getSizeClass(cell);
-    long last = (long) sizeClass << INDEX_BITS | (cellCounts[sizeClass] - 1);
-    if (last != cell) {
+    usedBytes -= getCellBytes(cell);
+    if (gapCounts[sizeClass] == gaps[sizeClass].length) {
+      gaps[sizeClass] = Arrays.copyOf(gaps[sizeClass], gapCounts[sizeClass] + 1);
+    }
+    gaps[sizeClass][gapCounts[sizeClass]++] = cell;
+    while (gapCounts[sizeClass] > Math.min(cellCounts[sizeClass] / CELLS_PER_GAP, MAX_GAP_COUNT)) {
+      closeGap(sizeClass);
+    }
+  }
+
+  /** Drops the last cell of a class. Unless that is a gap, it first moves into the newest one. */
+  private void closeGap(int sizeClass) {
+    long[] classGaps = gaps[sizeClass];
+    long newestGap = classGaps[--gapCounts[sizeClass]];
+    long last = getLastCell(sizeClass);
+    int index = gapCounts[sizeClass];
+    while (index >= 0 && classGaps[index] != last) {
+      index--;
+    }
+    if (index >= 0) {
+      classGaps[index] = newestGap;
+    } else {
       int length = HEADER_BYTES + getKeyLength(last) + getValueLength(last);
-      buffers[sizeClass].copy(getOffset(last), getOffset(cell), length);
-      moveListener.onMove(last, cell);
+      buffers[sizeClass].copy(getOffset(last), getOffset(newestGap), length);
+      moveListener.onMove(last, newestGap);
     }
     changeCellCount(sizeClass, -1);
+  }
+
+  private long getLastCell(int sizeClass) {
+    return (long) sizeClass << INDEX_BITS | (cellCounts[sizeClass] - 1);
   }
 
   /** Changes the value's length, unless the new length belongs to another size class. */
@@ -167,18 +209,9 @@ final class CellHeap {
     }
   }
 
-  /**
-   * Loads the four CPU cache lines that hold a typical key, record header and directory. Loading
-   * more gains nothing (journal/store-costs.md). Java has no prefetch instruction, but the CPU
-   * overlaps independent loads. The caller must store the result, or the compiler drops them.
-   */
+  /** See {@link PagedBuffer#loadRange}. */
   int loadCellStart(long cell) {
-    long address = getHeaderAddress(cell);
-    int lastOffset = Math.min(getCellBytes(cell), selectedContiguousBytes) - 1;
-    return ALL.get(JAVA_BYTE, address)
-        + ALL.get(JAVA_BYTE, address + Math.min(CACHE_LINE_BYTES, lastOffset))
-        + ALL.get(JAVA_BYTE, address + Math.min(2 * CACHE_LINE_BYTES, lastOffset))
-        + ALL.get(JAVA_BYTE, address + Math.min(3 * CACHE_LINE_BYTES, lastOffset));
+    return getBuffer(cell).loadRange(getOffset(cell), Math.min(getCellBytes(cell), prefetchBytes));
   }
 
   boolean isDirty(long cell) {
@@ -251,7 +284,6 @@ final class CellHeap {
     long cellBytes = SizeClasses.getCellBytes(sizeClass);
     buffers[sizeClass].resize((cellCounts[sizeClass] + delta) * cellBytes);
     cellCounts[sizeClass] += delta;
-    usedBytes += delta * cellBytes;
   }
 
   /** Selects {@code cell}, and returns where a range of its value starts in it. */

@@ -18,6 +18,12 @@ public final class RecordCache {
   /** The absence of a cell. */
   public static final long NONE = HashIndex.NONE;
 
+  /** A typical key, record header and directory. More gains nothing (journal/store-costs.md). */
+  private static final int RECORD_PREFETCH_BYTES = 256;
+
+  /** A table's values are read whole. */
+  private static final int TABLE_PREFETCH_BYTES = 2048;
+
   private final CellHeap heap;
   private final HashIndex index;
   private final EntryTable entries;
@@ -36,7 +42,9 @@ public final class RecordCache {
     this.onIdChange = onIdChange;
     index = new HashIndex(pool);
     entries = new EntryTable(pool);
-    heap = new CellHeap(pool, this::redirectCell);
+    heap =
+        new CellHeap(
+            pool, evicts ? RECORD_PREFETCH_BYTES : TABLE_PREFETCH_BYTES, this::redirectCell);
     policy = evicts ? new EvictionPolicy(pool, heap, entries) : null;
   }
 

@@ -35,6 +35,7 @@ public final class DeltaTable {
   private final byte[] lengthBytes = new byte[BODY];
   private byte[] value = new byte[BODY];
   private byte[] delta = Bytes.EMPTY;
+  private byte[] combined = Bytes.EMPTY;
   private byte[] merged = Bytes.EMPTY;
   private long totalGrowthBytes;
 
@@ -107,8 +108,9 @@ public final class DeltaTable {
     if (cell == RecordCache.NONE) {
       putDelta(key, cell, source, offset, length, compresses);
     } else {
-      byte[] combined = FieldMerger.combineDeltas(readDelta(cell), source, offset);
-      putDelta(key, cell, combined, 0, combined.length, compresses);
+      FieldMerger merger = FieldMerger.combineDeltas(readDelta(cell), source, offset);
+      combined = merger.writeDeltaResult(combined);
+      putDelta(key, cell, combined, 0, HEADER_BYTES + merger.getFieldsLength(), compresses);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.lineal.store.log;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -16,6 +18,7 @@ import java.util.function.IntPredicate;
  */
 final class LeafDirectory {
   static final long NONE = -1;
+  static final int MAX_BATCH_KEY_COUNT = 64;
 
   /** An element is the zero-padded key prefix after the slot, then the leaf's number in memory. */
   private static final int ELEMENT_BYTES = 32;
@@ -29,6 +32,12 @@ final class LeafDirectory {
   private final int slotMask;
   private final BitSet usedSlots = new BitSet(Slots.COUNT);
   private final byte[] targetPrefix = new byte[PREFIX_BYTES];
+
+  // The state of each search of estimatePositions.
+  private final byte[] batchPrefixes = new byte[MAX_BATCH_KEY_COUNT * PREFIX_BYTES];
+  private final int[] batchSlots = new int[MAX_BATCH_KEY_COUNT];
+  private final int[] batchLows = new int[MAX_BATCH_KEY_COUNT];
+  private final int[] batchHighs = new int[MAX_BATCH_KEY_COUNT];
 
   LeafDirectory(int slotCount) {
     slotMask = Integer.highestOneBit(2 * slotCount - 1) - 1;
@@ -49,7 +58,7 @@ final class LeafDirectory {
     writePrefix(key, 0, keyLength, targetPrefix, 0);
     for (int high = getElementCount(slot); low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = comparePrefix(elements, middle * ELEMENT_BYTES);
+      int order = comparePrefix(elements, middle * ELEMENT_BYTES, targetPrefix, 0);
       if (order > 0
           || (order == 0 && isLeafAfterKey.test(getNumber(createPosition(slot, middle))))) {
         high = middle;
@@ -57,19 +66,72 @@ final class LeafDirectory {
         low = middle + 1;
       }
     }
-    long position = getPrevious(createPosition(slot, low));
-    return position == NONE ? createPosition(usedSlots.nextSetBit(0), 0) : position;
+    return getPreviousOrFirst(createPosition(slot, low));
   }
 
-  /** Loads the element at which a search of {@code slot} starts, and returns some of its bits. */
-  int loadMiddleElement(int slot) {
-    int count = getElementCount(slot);
-    return count == 0 ? 0 : elementsBySlot[slot & slotMask][count / 2 * ELEMENT_BYTES];
+  /**
+   * Sets {@code positions} to the leaves of the first {@code count} of {@code keys}. It compares
+   * only prefixes, so a position may be that of a later leaf. The binary searches advance together,
+   * so that their CPU cache misses overlap.
+   */
+  void estimatePositions(List<Key> keys, int count, long[] positions) {
+    int maxElementCount = 0;
+    for (int index = 0; index < count; index++) {
+      Key key = keys.get(index);
+      copyPrefix(key.getBytes(), 0, key.getBytes().length, batchPrefixes, index * PREFIX_BYTES);
+      batchSlots[index] = key.getSlot();
+      batchLows[index] = 0;
+      batchHighs[index] = getElementCount(key.getSlot());
+      maxElementCount = Math.max(maxElementCount, batchHighs[index]);
+    }
+    for (int rangeLength = maxElementCount; rangeLength > 0; rangeLength /= 2) {
+      // A mispredicted comparison would discard the later loads, so those have their own loop.
+      for (int index = 0; index < count; index++) {
+        positions[index] = loadMiddleElement(index);
+      }
+      for (int index = 0; index < count; index++) {
+        halveRange(index);
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      positions[index] = getPreviousOrFirst(createPosition(batchSlots[index], batchLows[index]));
+    }
+  }
+
+  /** Loads the element that {@link #halveRange} compares next, and returns some of its bits. */
+  private int loadMiddleElement(int searchIndex) {
+    byte[] elements = elementsBySlot[batchSlots[searchIndex] & slotMask];
+    int offset = (batchLows[searchIndex] + batchHighs[searchIndex]) / 2 * ELEMENT_BYTES;
+    return offset < elements.length ? elements[offset] + elements[offset + PREFIX_BYTES] : 0;
+  }
+
+  private void halveRange(int searchIndex) {
+    int low = batchLows[searchIndex];
+    int high = batchHighs[searchIndex];
+    if (low < high) {
+      int middle = (low + high) >>> 1;
+      byte[] elements = elementsBySlot[batchSlots[searchIndex] & slotMask];
+      int order =
+          comparePrefix(
+              elements, middle * ELEMENT_BYTES, batchPrefixes, searchIndex * PREFIX_BYTES);
+      batchLows[searchIndex] = order > 0 ? low : middle + 1;
+      batchHighs[searchIndex] = order > 0 ? middle : high;
+    }
+  }
+
+  private long getPreviousOrFirst(long position) {
+    long previous = getPrevious(position);
+    return previous == NONE ? createPosition(usedSlots.nextSetBit(0), 0) : previous;
+  }
+
+  /** Returns true if a leaf has {@code position}, which may be from before a change. */
+  boolean hasPosition(long position) {
+    return getOffset(position) < getEndOffset(getSlot(position));
   }
 
   /** Returns {@link #NONE} for the last leaf. */
   long getNext(long position) {
-    if (getOffset(position + 1) < getEndOffset(getSlot(position))) {
+    if (hasPosition(position + 1)) {
       return position + 1;
     }
     int slot = usedSlots.nextSetBit(getSlot(position) + 1);
@@ -136,12 +198,12 @@ final class LeafDirectory {
     return slot < 0 ? NONE : createPosition(slot, getElementCount(slot) - 1);
   }
 
-  /** Compares with {@link #targetPrefix} in words, of which the last overlaps the one before. */
-  private int comparePrefix(byte[] elements, int offset) {
+  /** Compares in words, of which the last overlaps the one before. */
+  private static int comparePrefix(byte[] elements, int offset, byte[] prefix, int prefixOffset) {
     for (int start = 0; start < PREFIX_BYTES; start += Long.BYTES) {
       int index = Math.min(start, PREFIX_BYTES - Long.BYTES);
       long word = Long.reverseBytes(Bytes.getLong(elements, offset + index));
-      long targetWord = Long.reverseBytes(Bytes.getLong(targetPrefix, index));
+      long targetWord = Long.reverseBytes(Bytes.getLong(prefix, prefixOffset + index));
       if (word != targetWord) {
         return Long.compareUnsigned(word, targetWord);
       }
@@ -173,11 +235,17 @@ final class LeafDirectory {
     return elementsBySlot[getSlot(position) & slotMask];
   }
 
-  /** Zeros keep the order of short keys, although different ones may get equal prefixes. */
+  /** Like {@link #copyPrefix}, for a key that starts with its slot. */
   private static void writePrefix(
       byte[] key, int keyOffset, int keyLength, byte[] target, int offset) {
-    int length = Math.clamp(keyLength - Short.BYTES, 0, PREFIX_BYTES);
-    System.arraycopy(key, keyOffset + Short.BYTES, target, offset, length);
+    copyPrefix(key, keyOffset + Short.BYTES, keyLength - Short.BYTES, target, offset);
+  }
+
+  /** Zeros keep the order of short keys, although different ones may get equal prefixes. */
+  private static void copyPrefix(
+      byte[] key, int keyOffset, int keyLength, byte[] target, int offset) {
+    int length = Math.clamp(keyLength, 0, PREFIX_BYTES);
+    System.arraycopy(key, keyOffset, target, offset, length);
     Arrays.fill(target, offset + length, offset + PREFIX_BYTES, (byte) 0);
   }
 

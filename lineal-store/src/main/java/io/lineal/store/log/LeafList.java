@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** A sorted map of keys, in off-heap leaves of one size. Each key follows its big-endian slot. */
 final class LeafList {
   private static final int FIRST_KEY = FIRST_ENTRY + ENTRY_HEADER_BYTES;
-  private static final int MAX_PREFETCH_KEY_COUNT = 256;
   private static final int MIN_ASCENDING_LEAF_COUNT = 8;
 
   private final int leafBytes;
@@ -27,7 +26,13 @@ final class LeafList {
   private final byte[] probe = new byte[ENTRY_HEADER_BYTES + IndexLeaf.MAX_KEY_BYTES];
   private final LeafDirectory directory;
   private final IntPredicate isLeafAfterTarget = this::isAfterTarget;
-  private final int[] prefetchedSlots = new int[MAX_PREFETCH_KEY_COUNT];
+
+  /** The hashes of the last prefetched keys, and the probable positions of their leaves. */
+  private final long[] hintHashes = new long[LeafDirectory.MAX_BATCH_KEY_COUNT];
+
+  private final long[] hintPositions = new long[LeafDirectory.MAX_BATCH_KEY_COUNT];
+  private final int[] loadResults = new int[LeafDirectory.MAX_BATCH_KEY_COUNT];
+  private int hintCount;
   private int leafCount;
   private int targetLength;
 
@@ -36,6 +41,9 @@ final class LeafList {
 
   /** The key at whose entry {@link #leaf}'s cursor is. One operation looks a key up repeatedly. */
   private @Nullable Key foundKey;
+
+  /** The entry of {@link #foundKey}, while that is not null. */
+  private IndexEntry foundEntry = IndexEntry.UNWRITTEN;
 
   private long keyCount;
 
@@ -53,21 +61,21 @@ final class LeafList {
   }
 
   @Nullable IndexEntry find(Key key) {
-    if (!key.equals(foundKey) && seek(key.getSlot(), key.getBytes())) {
+    if (!key.equals(foundKey) && seek(key.getSlot(), key.getBytes(), findHint(key))) {
       foundKey = key;
+      foundEntry = leaf.getValue();
     }
-    return foundKey == null ? null : leaf.getValue();
+    return foundKey == null ? null : foundEntry;
   }
 
-  /** Loads the directory's part for each key. Loading the leaves too gains nothing. */
+  /** Loads the directory's part and the leaf of each key (journal/uncached-apply.md). */
   void prefetch(List<Key> keys) {
-    int count = Math.min(keys.size(), prefetchedSlots.length);
-    for (int index = 0; index < count; index++) {
-      prefetchedSlots[index] = keys.get(index).getSlot();
-    }
-    for (int index = 0; index < count; index++) {
-      // The result is stored only so that the compiler keeps the loads.
-      prefetchedSlots[index] = directory.loadMiddleElement(prefetchedSlots[index]);
+    hintCount = Math.min(keys.size(), hintHashes.length);
+    directory.estimatePositions(keys, hintCount, hintPositions);
+    for (int index = 0; index < hintCount; index++) {
+      hintHashes[index] = keys.get(index).getHash();
+      long offset = getOffset(directory.getNumber(hintPositions[index]));
+      loadResults[index] = memory.loadRange(offset, leafBytes);
     }
   }
 
@@ -78,7 +86,7 @@ final class LeafList {
   }
 
   void addIfAbsent(Key key) {
-    if (!seek(key.getSlot(), key.getBytes())) {
+    if (find(key) == null) {
       putAtCursor(IndexEntry.UNWRITTEN, true);
     }
   }
@@ -97,7 +105,7 @@ final class LeafList {
 
   /** Moves the cursor to the first key after {@code from}, and returns that key, if any. */
   @Nullable Key seekAfter(ScanPosition from) {
-    if (seek(from.slot(), from.afterKey())) {
+    if (seek(from.slot(), from.afterKey(), NONE)) {
       leaf.advance();
     }
     leaf.setPreviousKey(target, targetLength);
@@ -141,12 +149,29 @@ final class LeafList {
     return Key.copyOf(leaf.getCurrentKey(), Short.BYTES, keyLength);
   }
 
-  private boolean seek(int slot, byte[] key) {
+  /** Returns the position that {@link #prefetch} has estimated for {@code key}, or NONE. */
+  private long findHint(Key key) {
+    for (int index = 0; index < hintCount; index++) {
+      if (hintHashes[index] == key.getHash()) {
+        return directory.hasPosition(hintPositions[index]) ? hintPositions[index] : NONE;
+      }
+    }
+    return NONE;
+  }
+
+  /** {@code hint} may be any leaf's position: it is only trusted if that leaf has the key. */
+  private boolean seek(int slot, byte[] key, long hint) {
     foundKey = null;
     target[0] = (byte) (slot >>> Byte.SIZE);
     target[1] = (byte) slot;
     System.arraycopy(key, 0, target, Short.BYTES, key.length);
     targetLength = Short.BYTES + key.length;
+    if (hint != NONE) {
+      selectLeaf(hint);
+      if (leaf.seek(target, targetLength)) {
+        return true;
+      }
+    }
     selectLeaf(findTargetLeaf());
     return leaf.seek(target, targetLength);
   }
@@ -170,6 +195,7 @@ final class LeafList {
   private void putAtCursor(IndexEntry entry, boolean isNewKey) {
     keyCount += isNewKey ? 1 : 0;
     int changedEnd = leaf.put(target, targetLength, entry);
+    foundEntry = entry;
     if (leaf.getLength() > leafBytes) {
       splitLeaf();
     } else if (changedEnd == leaf.getLength()) {

@@ -1,6 +1,7 @@
 package io.lineal.store.memory;
 
 import static io.lineal.store.memory.NativeMemory.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
@@ -9,6 +10,8 @@ import java.util.Arrays;
 
 /** An off-heap byte array made of pool pages, which grows and shrinks without copying. */
 public final class PagedBuffer {
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final PagePool pool;
   private final int pageBytes;
   private final int pageShift;
@@ -56,6 +59,21 @@ public final class PagedBuffer {
 
   public void setLong(long index, long value) {
     ALL.set(JAVA_LONG_UNALIGNED, getAddress(index * Long.BYTES), value);
+  }
+
+  /**
+   * Loads a range into the CPU cache, up to the end of its first page. Java has no prefetch
+   * instruction, but the CPU overlaps independent loads. The caller must store the result, or the
+   * compiler drops them.
+   */
+  public int loadRange(long offset, int length) {
+    long address = getAddress(offset);
+    long endAddress = address + getContiguousBytes(offset, length);
+    int sum = 0;
+    for (address &= -CACHE_LINE_BYTES; address < endAddress; address += CACHE_LINE_BYTES) {
+      sum += ALL.get(JAVA_BYTE, address);
+    }
+    return sum;
   }
 
   public void read(long offset, byte[] target, int targetOffset, int length) {

@@ -69,6 +69,33 @@ final class KeyIndexTest {
     assertThat(walkFrom(ScanPosition.atSlot(0))).isEqualTo(List.copyOf(expected.entrySet()));
   }
 
+  /** Splits and merges outdate the positions that a prefetch has estimated. */
+  @ParameterizedTest(name = "prefix of {0} bytes")
+  @ValueSource(ints = {0, 5, 60})
+  void prefetchDoesNotChangeResults(int prefixLength) {
+    Random random = new Random(prefixLength);
+    List<Key> keys =
+        IntStream.range(0, 2000).mapToObj(_ -> createKey(random, prefixLength, 60)).toList();
+    NavigableMap<Key, IndexEntry> expected = new TreeMap<>();
+    for (int round = 0; round < 200; round++) {
+      List<Key> batch =
+          random.ints(random.nextInt(80), 0, keys.size()).mapToObj(keys::get).toList();
+      index.prefetch(batch);
+      List<Key> changedKeys = new ArrayList<>(keys.subList(0, random.nextInt(keys.size())));
+      changedKeys.addAll(random.nextBoolean() ? 0 : changedKeys.size(), batch);
+      for (Key key : changedKeys) {
+        assertThat(index.find(key)).isEqualTo(expected.get(key));
+        if (random.nextInt(100) < (round % 2 == 0 ? 10 : 97)) {
+          assertThat(index.remove(key)).isEqualTo(expected.remove(key));
+        } else {
+          IndexEntry entry = createEntry(random);
+          assertThat(index.put(key, entry)).isEqualTo(expected.put(key, entry));
+        }
+      }
+    }
+    assertThat(walkFrom(ScanPosition.atSlot(0))).isEqualTo(List.copyOf(expected.entrySet()));
+  }
+
   @Test
   void walkStartsInAnySlotWhileLeavesSpanSlots() {
     Random random = new Random(7);
@@ -155,6 +182,7 @@ final class KeyIndexTest {
       List<Key> visitedKeys = new ArrayList<>();
       narrowIndex.walk(ScanPosition.after(foreignKey), (key, _) -> visitedKeys.add(key));
 
+      narrowIndex.prefetch(List.of(foreignKey, keys.get(number)));
       assertThat(narrowIndex.find(foreignKey)).isNull();
       assertThat(visitedKeys)
           .isEqualTo(keys.stream().filter(key -> key.compareTo(foreignKey) > 0).toList());
