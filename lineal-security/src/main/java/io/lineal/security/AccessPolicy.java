@@ -435,10 +435,14 @@ public final class AccessPolicy {
     return new AuthorizationException("identity " + getName() + " " + cause);
   }
 
+  /** The entry of an alias is no user's record, but it names one, so it has an access event. */
   private <T> void logRecords(String action, List<T> records, Function<T, Key> keyGetter) {
-    if (!records.isEmpty()) {
-      grant.auditLog.addRecordCount(
-          createEvent(AuditStream.BULK, action, null, null), records.size());
+    int recordCount = 0;
+    for (T record : records) {
+      recordCount += Aliases.isEntryKey(keyGetter.apply(record)) ? 0 : 1;
+    }
+    if (recordCount > 0) {
+      grant.auditLog.addRecordCount(createEvent(AuditStream.BULK, action, null, null), recordCount);
     }
     if (grant.identity.auditsAccess()) {
       for (T record : records) {

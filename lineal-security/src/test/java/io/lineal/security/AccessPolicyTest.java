@@ -12,6 +12,7 @@ import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.alias.Aliases;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -159,6 +160,17 @@ final class AccessPolicyTest {
             "BULK scan service",
             "BULK scan service records=1",
             "ACCESS scan service user:2");
+  }
+
+  @Test
+  void recordCountOmitsTheEntriesOfAliases() {
+    AccessPolicy policy = log.createPolicy(ALL_RIGHTS, List.of(), List.of(), List.of(), false);
+
+    policy.logScan(
+        List.of(Aliases.MARKER_KEY, Key.of("user:1"), Aliases.createEntryKey("email:ada")),
+        key -> key);
+
+    assertThat(log.listEvents()).containsExactly("BULK scan service records=1");
   }
 
   private static void assertDenied(ThrowingCallable request) {

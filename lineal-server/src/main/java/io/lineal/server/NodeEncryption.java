@@ -8,6 +8,8 @@ import io.lineal.encryption.MasterKey;
 import io.lineal.encryption.MasterKeyFile;
 import io.lineal.encryption.MasterKeys;
 import io.lineal.security.SecurityDirectory;
+import io.lineal.security.audit.AuditEvent;
+import io.lineal.security.audit.AuditLog;
 import io.lineal.status.EncryptionStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,12 +35,14 @@ final class NodeEncryption implements AutoCloseable {
           Thread.ofPlatform().name("master-key-reload").daemon().factory());
 
   private final Keyring keyring;
+  private final AuditLog auditLog;
   private volatile @Nullable String reloadError;
   private @Nullable FileTime scriptTime;
   private long pollCount;
   private String loggedKeys = "";
 
-  NodeEncryption(ClusterConfig config) throws IOException {
+  NodeEncryption(ClusterConfig config, AuditLog auditLog) throws IOException {
+    this.auditLog = auditLog;
     MasterKeyFile file =
         SecurityDirectory.find(config).map(SecurityDirectory::getMasterKeyFile).orElse(null);
     keyring = file == null ? Keyring.createEmpty() : Keyring.load(file);
@@ -100,6 +104,7 @@ final class NodeEncryption implements AutoCloseable {
                 .formatted(keys.keys(), MasterKey.formatId(keys.getActiveKeyId()));
     if (!description.equals(loggedKeys)) {
       LOG.info("{}", description);
+      auditLog.addEvent(AuditEvent.forChange("load_master_keys", description));
       loggedKeys = description;
     }
   }

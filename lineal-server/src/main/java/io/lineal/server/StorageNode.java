@@ -20,6 +20,7 @@ import io.lineal.queue.QueueMismatchException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityLoader;
+import io.lineal.security.audit.AuditLog;
 import io.lineal.server.alias.AliasSweeper;
 import io.lineal.server.client.LocalRequests;
 import io.lineal.server.client.ShardClients;
@@ -129,7 +130,8 @@ public final class StorageNode implements AutoCloseable {
     SecurityLoader loader = resources.add(new SecurityLoader());
     NodeSecurity security = loader.loadSecurity(config, self);
     NodeTls tls = security == null ? null : security.tls();
-    NodeEncryption encryption = resources.add(new NodeEncryption(config));
+    AuditLog auditLog = security == null ? AuditLog.DISCARDING : security.auditLog();
+    NodeEncryption encryption = resources.add(new NodeEncryption(config, auditLog));
     Keyring keyring = encryption.getKeyring();
     var _ = keyring.getMissingKey().thenAccept(termination::completeExceptionally);
     DataDirectory directory = resources.add(DataDirectory.open(config, self));

@@ -45,6 +45,8 @@ final class EncryptionAtRestTest {
           .atMost(TIMEOUT)
           .untilAsserted(() -> runOnCluster(secured, "encryption", "activate-key").assertSuccess());
       awaitStatus(secured, "log entries under");
+      MasterKeys keys = secured.getSecurityDirectory().getMasterKeyFile().readKeys();
+      secured.waitForAuditLine("'action':'load_master_keys'", "active: " + keys.activeKey());
       writeMarkers(secured, "second");
       runOnCluster(secured, "backup", backup).assertSuccess();
       cluster.killNode(node.name());
