@@ -273,6 +273,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md
 | [850](850-last-voter-confirms-backward-step.md) | A replica that became the only voter adopted a backward step of its wall clock | fixed |
 | [851](851-delta-removes-awaited-placeholder.md) | A waiter's delta removed the placeholder that a later waiter expected | fixed |
 | [852](852-start-with-clock-ahead-forgets-keys.md) | A replica that started with its clock ahead forgot its idempotency keys | fixed |
+| [890](890-master-key-change-not-audited.md) | A change of a node's master keys was not in its audit log | fixed |
+| [891](891-alias-entries-counted-as-records.md) | The audit log counted the entries of aliases as records | fixed |
 
 ## Leads
 
