@@ -93,4 +93,8 @@ With two nodes, both measure the same path, and noise once made one slow. The ex
 | Does not reach sites that another replica reaches | 112 handovers without a cut, most during the bulk load | A site whose stream still arrives counts as reached for 3 s. A cut of only the outbound direction is then noticed after 3.3 s instead of 0.9 |
 | The cache is full and the disk accepts no writes | 12 handovers in a catch-up, and more in the load | All replicas of a node share its disk. While that takes 2 MiB a second, a replica may wait for 10 s |
 
+**Those two timeouts broke P22,** which a model tester noticed: it promises a handover within 2 s. They are now 1.3 s and 1 s, so the faults are noticed after 1.6 and 1.2 s.
+The [second ramp](target-shape.md#saturation) ran with the longer ones, so its 7 failovers are too few for today's build.
+
+
 Both causes come from reading the code: a lost packet on the pings' connection, and a wait behind other replicas' writes. Neither was measured.

@@ -29,7 +29,8 @@ public final class SiteContacts {
   private static final long STABLE_NANOS = Duration.ofSeconds(3).toNanos();
 
   // A lost packet can hold up the connection of the pings for seconds, but rarely a stream's too.
-  private static final long STREAMING_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  // The handover follows 300 ms later, and must end within the 2 s of P22.
+  private static final long STREAMING_TIMEOUT_NANOS = Duration.ofMillis(1300).toNanos();
 
   private static final long MAX_SEARCH_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int NO_NODE = -1;

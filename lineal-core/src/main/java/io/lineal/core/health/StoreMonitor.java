@@ -23,7 +23,7 @@ final class StoreMonitor {
   // Requests wait for a stalled disk only through loads or a full cache, which are judged sooner.
   private static final long STALLED_DISK_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long BUSY_DISK_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long BUSY_DISK_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final RecordStore store;

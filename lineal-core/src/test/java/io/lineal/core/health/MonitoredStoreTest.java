@@ -40,8 +40,8 @@ class MonitoredStoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"190, NONE", "230, WRITES_STALLED"})
-  void fullStoreMayWaitTenSecondsForABusyDisk(int tickCount, Impairment expected) {
+  @CsvSource({"20, NONE", "28, WRITES_STALLED"})
+  void fullStoreMayWaitOneSecondForABusyDisk(int tickCount, Impairment expected) {
     RunClock clock = new RunClock(createStub(Scheduler.class, (_, _, _) -> nanos));
     RecordStore store =
         createStub(

@@ -70,7 +70,7 @@ class SiteContactsTest {
   }
 
   @Test
-  void siteWhoseStreamArrivesCountsAsReachedForThreeSeconds() {
+  void siteWhoseStreamArrivesCountsAsReachedUntilTheStreamingTimeout() {
     ReplicaProcess process = new ReplicaProcess(0x1111_2222_3333_4444L);
     ClockReading clocks = new ClockReading(WALL_MILLIS, ClockReading.UNKNOWN, ClockReading.UNKNOWN);
     process.contacts.handleMessage(3, new Message.Pong(1, process.sendPing().token(), clocks));
@@ -80,7 +80,7 @@ class SiteContactsTest {
       process.runClock.tick();
       process.contacts.recordStreamBatch(1);
 
-      assertThat(process.contacts.isExceededBy(1 << 1)).isEqualTo(tickCount >= 60);
+      assertThat(process.contacts.isExceededBy(1 << 1)).isEqualTo(tickCount >= 26);
     }
   }
 
