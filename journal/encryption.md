@@ -83,7 +83,7 @@ There is no configuration key. The file's presence needs no restart, and 0.2.1 h
 
 ## The cost in a cluster
 
-**The goal of 5% was missed, in the only pair of runs.** 982ccde9 on 32 idle cores, with nothing stolen: one site, 4 partitions, 4 threads and 600 MiB of cache a node, 3 million records of `dense-site.toml`,
+**The goal of 5% was missed on `dense-site.toml`, in the only pair of runs.** 982ccde9 on 32 idle cores, with nothing stolen: one site, 4 partitions, 4 threads and 600 MiB of cache a node, 3 million records of `dense-site.toml`,
 120,000 operations/s, 60 s of warm-up and 60 s measured. Both runs have TLS, and the first ran `encryption disable` before its load.
 
 | | µs per operation | Storage; queue | Operations/s per core | Disk bytes per write | Local read p99, ms |
@@ -106,6 +106,9 @@ What stands in the way is the JDK's fixed cost for each call: it builds its GHAS
 
 - A nonce that is stored in the entry would let the cleaner move an unchanged record without either call. That is about a quarter of the cipher's time, for 8 more bytes an entry. An entry would no longer be bound to its location, and no rotation could use it.
 - Lengths that are multiples of 256 took 0.6 to 0.7 µs, against 0.9 for 1,200 bytes. Padding to them would cost about a tenth of the disk.
+
+`peak.toml` met the goal, also in one pair: 32.44 and 33.83 µs per operation (+4.3%), or 30,828 and 29,560 operations/s per core. That was 6316befc on the same kind of machine, with five sites, 4 partitions,
+a million records and 400,000 operations/s, for 60 s after 50 s of warm-up.
 
 Whether TLS costs more than in 0.2.1 is not settled. Runs on a machine with a load average of about 100, with one site at 50,000 operations/s of `peak.toml`'s mix, gave in µs per operation:
 
