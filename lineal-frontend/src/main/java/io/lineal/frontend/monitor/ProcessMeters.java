@@ -28,10 +28,12 @@ public final class ProcessMeters {
               () -> security.tls().getCertificateExpiry().getEpochSecond())
           .description("When this node's certificate expires")
           .register(registry);
-      Gauge.builder("lineal.audit.log.failing", () -> security.auditLog().isFailing() ? 1 : 0)
-          .description("1 while the audit log cannot be written")
-          .register(registry);
     }
+    Gauge.builder(
+            "lineal.audit.log.failing",
+            () -> security != null && security.auditLog().isFailing() ? 1 : 0)
+        .description("1 while the audit log cannot be written")
+        .register(registry);
     return registry;
   }
 
