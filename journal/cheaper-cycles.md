@@ -56,3 +56,28 @@ In the same run, one node of each site had other JVM options. Its shards' time o
 
 Removing all fence rounds, which no correct design can, and taking every other gain above would leave about 13 cores. Sharing a round between a node's two shards is bounded by the row with one node, 3%, and adds a wake-up.
 With eight shards on a node it would save seven eighths of the fence packets, which matters [on a slow network](slow-networks.md). It is not built, and neither is one connection for both directions between two shards, which would save most bare acknowledgements.
+
+## Where the time goes now
+
+Cores from `schedstat`, on different hosts. [The manual](../docs/performance.md) has these runs' latencies. None is of the full size.
+
+| Operations/s | 300,000 | 500,000 | 1,000,000 | The same with 0.2.1 |
+| --- | --- | --- | --- | --- |
+| Build; seconds | `3d16865a`; 600 | `6316befc`; 600 | `ae90656c`; 40 | `8485320a`; 40 |
+| All servers | 8.8 | 9.9 | 15.8 | 15.7 |
+| [The limit](where-the-time-goes.md#how-the-limits-were-counted), at 3 us per operation | 0.9 | 1.5 | 3 | 3 |
+| Shards: computing; waiting for their CPU; idle (of 20) | 6.3; 1.5; 12.2 | 7.2; 1.6; 11.2 | 11.5; 2.0; 6.5 | 12.7; 1.4; 5.9 |
+| Queue nodes: fence checks | 0.9 | 0.85 | 1.0 | |
+| appends and syncs | 0.9 | 0.9 | 1.2 | 1.3 |
+| The optimizing compiler | 0.2 | 0.2 | 1.0 | 0.7 |
+| Disk writes of storage nodes; of queue nodes, MB/s | 64; 116 | 88; 141 | 82; 267 | 147; 431 |
+| TCP segments/s, thousands | 240 | 262 | 330 | 270 |
+
+Every node applies every write, so the tail is that of single requests. At 1,000,000/s the slowest writes were in the last window, in which the disk's mean write took up to 111 ms. At 500,000/s it never took over 1 ms.
+
+Two things in the long runs are open:
+
+- At 500,000/s the disk's rate rose from 240 to 400 MB/s for 40 s after five minutes, with 2.5 GB of discards. I did not record whether the stores or the queue wrote that. It is about 0.3 of the 6.8 KB per write, which is all that exceeds the goal.
+- At 300,000/s the queue wrote 5.5 KB per write instead of 4.0. By its threshold, a journal that slow [fills its new segments with zeros](queue-disk-use.md#the-zeros-of-new-segments) while the log grows.
+
+In the two disturbed runs of `ae90656c` the shards were saturated and sent a tenth to a quarter of the usual fence checks. 0.2.1 failed on that host too. Whether [longer cycles](slow-networks.md) help or harm a shard that lacks CPU time was not measured.

@@ -6,7 +6,7 @@ A host that stole over 6% during a probe of 4 s was not used. Before that probe 
 
 ## At 1,000,000 operations/s
 
-The medians of [the manual's](../docs/performance.md#030-against-021) three alternating runs, in cores, from `schedstat`.
+The medians of three alternating runs of 40 s on 1 million records, in cores, from `schedstat`. Per core, `8485320a` served 58,400, 48,300 and 59,400 operations/s, and `d98b2e75` 61,300, 61,300 and 62,500. At most 0.9% was stolen.
 
 | | `8485320a` | `d98b2e75` |
 | --- | --- | --- |
