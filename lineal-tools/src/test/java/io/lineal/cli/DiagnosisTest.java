@@ -101,9 +101,18 @@ final class DiagnosisTest {
     }
   }
 
+  /** Uses writes, because most {@code LATEST} reads are confirmed in batches that name no key. */
   @Test
-  void masterCountsTheRequestsThatOtherSitesForward() {
-    readNatively(REMOTE_KEY, ReadOptions.LATEST);
+  void masterCountsTheRequestsThatOtherSitesForward() throws IOException {
+    Write write = Write.update(Map.of("name", "Ada")).withMasterSite(1);
+    try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
+      for (int round = 0; round < 10; round++) {
+        IntStream.range(0, REQUEST_COUNT / 10)
+            .mapToObj(_ -> client.writeAsync(Key.of(REMOTE_KEY), write))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    }
 
     assertThat(secured.runCommand("hot-keys", "--site", "us-east").assertSuccess().output())
         .contains(REMOTE_KEY);
