@@ -108,11 +108,27 @@ A machine that loses a third of its CPU time reaches that limit at half the rate
 I had expected the second build to send fewer packets at the top. It sent as many, and spent them on requests. The generators' counts imply that about 60% go to and from clients:
 multi-reads reach every shard, so each of 48 generators has an active connection to each of 120 shard threads, with up to 200 packets a second each way.
 
+## The quarter again, with six threads
+
+The question was whether more shard threads meet the catch-up's goal, as the profile implied. 29 machines had 110 cores, for 33 minutes; the returning site's two storage nodes had 8 cores, and the others 6.
+The build was `ae90656c`, which also has [applies that are 5 to 15% cheaper](uncached-apply.md). The settings were the whole shape's, with a quarter of the log and `storage.threads = 6`.
+Hosts stole 8% from the median storage machine, and the bare exchange took 4.3 and 46 ms. So **three things changed together**, and each node had the whole shape's 10 million records and 37,500 writes a second.
+
+| | Result |
+| --- | --- |
+| A storage node of the busiest site is cut off and killed, for 20 s. Its data was not on a volume that drops unsynced writes | No request failed, also at its return. The slowest took 713 ms at the master, and 930 ms beyond the round trip from another site |
+| A cut of 1,208 s; 39.7 million messages behind | No copy. The two nodes were current after **136 and 180 s**, under traffic throughout |
+| In its first 80 s | 281,000 applies a second on each node, on 4.4 and 5.1 cores. The machines were 80 to 86% busy, and the tunnel's thread 82 to 88% |
+| Checks | No wrong answer, and a clean audit after 60 million commits |
+
+**It found a new fault.** From 25 to 67 s after the heal, 80,760 writes were refused with `QUEUE_FULL`, which is half of the returning site's rate. No queue disk then held more than 16 GB, and `queue.max_size` was 28 GiB.
+I suspect that the replay filled some partitions' shares of the log before a checkpoint could trim them. It is not examined, and has no test.
+
 ## What stands in the way
 
 1. **Errors at 2,150,000/s.** These machines pass the limit of 0.01% up to about 900,000/s. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
 2. **Slow machines hand over late,** and take their partitions back after 15 to 30 s. In the second ramp, one partition's lag still reached 57 s.
-3. **The catch-up** needs 190,000 applies a second on each node from its first second.
+3. **The catch-up** needs 190,000 applies a second on each node. Six threads reach that and three do not, but the whole shape has not run with six.
 
 The full size needs 30 storage nodes a site with one replica: 16 GB each after the load, and 2 GB more after 12 minutes. With 3 cores each, 48 generators and 15 queue nodes, that is 690 cores, or about 300 core-hours for 26 minutes.
-Its generators must keep their saved state, because a scan without it took seven times as long.
+Slow hosts set every phase's time, so start more machines than that and probe them. Its generators must keep their saved state, because a scan without it took seven times as long.

@@ -110,3 +110,8 @@ Another model tester read every changed test and checker, the new formats and th
 ## Not run
 
 The SDKs' retries, which were only read. A rebuild of a site, a full table of results, and a rolling upgrade with keys or aliases on processes. The sweep of unused entries, and `import --alias-column`.
+
+## Another test that failed by chance
+
+`DiagnosisTest.masterCountsTheRequestsThatOtherSitesForward` failed once, when the master had sampled one request of 300. The test sent `LATEST` reads, which are forwarded only until a probe allows [batches](default-reads.md) that name no key.
+It now sends as many writes, which are always forwarded.
