@@ -126,7 +126,7 @@ I suspect that the replay filled some partitions' shares of the log before a che
 
 ## What stands in the way
 
-1. **Errors at 2,150,000/s.** These machines pass the limit of 0.01% up to about 900,000/s. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
+1. **Errors at 2,150,000/s.** No 10 s above 900,000/s met the limit of 0.01% on these machines, and one at 360,000/s missed it too. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
 2. **Slow machines hand over late,** and take their partitions back after 15 to 30 s. In the second ramp, one partition's lag still reached 57 s.
 3. **The catch-up** needs 190,000 applies a second on each node. Six threads reach that and three do not, but the whole shape has not run with six.
 
