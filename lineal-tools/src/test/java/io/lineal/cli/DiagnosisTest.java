@@ -104,7 +104,7 @@ final class DiagnosisTest {
   /** Uses writes, because most {@code LATEST} reads are confirmed in batches that name no key. */
   @Test
   void masterCountsTheRequestsThatOtherSitesForward() throws IOException {
-    Write write = Write.update(Map.of("name", "Ada")).withMasterSite(1);
+    Write write = Write.update(Map.of("password_field", "password_value")).withMasterSite(1);
     try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
       for (int round = 0; round < 10; round++) {
         IntStream.range(0, REQUEST_COUNT / 10)
