@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found a bug, how it showed, its cause, the fix with its cost, and the test. The testers were models. Numbers up to 100 were known in 0.2.0; higher ones were found since, and have gaps.
-An open bug's test is marked `@ExpectedToFail`, and [the README](../../README.md#known-issues) describes it for users, or [the manual](../../docs/guarantees.md#limits) if what is left is a limit that no system can remove. Where a case has no test, or no fix was attempted, its file says so.
+An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../docs/known-issues.md) describes it for users, or [the manual](../../docs/guarantees.md#limits) if what is left is a limit that no system can remove. Where a case has no test, or no fix was attempted, its file says so.
 
 ## Open, or partly fixed
 
