@@ -1,6 +1,6 @@
-# The runs behind the figures for failures
+# Failures, measured with releases before 0.3.0
 
-[The manual](../docs/failures.md#figures) has one figure for each kind of failure. This file has the runs in full. All are runs of
+[The manual](../docs/failures.md#figures) has the figures of 0.3.0, and [the run in the target's shape](target-shape.md#the-cut) its catch-up at the full size. This file has those of earlier releases. All are runs of
 `lineal bench --fault`. Those of "A node with 16 million records" and the counts of disk reads used the log-structured store. The others
 were made before the release of 0.1.0, with RocksDB, BookKeeper and imports by reference.
 
@@ -32,7 +32,7 @@ for 2 million (`--records 4200000`, 8 failures).
 
 ## A node with 16 million records
 
-[The dense site](../docs/performance.md#the-whole-density) on its 32-core machine, at `--rate 133000 --warmup 45`. Give `bench` the nodes' `JAVA_TOOL_OPTIONS`,
+The dense site (`workloads/dense-site.toml`) on its 32-core machine, at `--rate 133000 --warmup 45`. Give `bench` the nodes' `JAVA_TOOL_OPTIONS`,
 because it restarts them, and its own heap in `LINEAL_JAVA_OPTIONS=-Xmx8g`.
 
 | `--fault kill-storage --fault-duration 30s --duration 245`: three kills in one run | Goal | Measured |

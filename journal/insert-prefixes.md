@@ -40,7 +40,7 @@ Every log entry and status has all records, each with its prefix, 12 bytes, and 
 
 The CPU differences are within the noise. The bytes are per entry and per status, so their share should fall at higher rates.
 
-[The manual](../docs/sites.md#creating-keys-without-another-site) has the latencies.
+[The manual](../docs/prefixes.md) has the latencies.
 
 ## Planted bugs
 
@@ -68,3 +68,12 @@ simulator now checks the vector in each log entry.
 
 The check of versions was too strict at first: it failed in one seed of 10,000, where a joining site replaced its table by an older one of the other sites.
 A1 requires that, and such a site has served nothing, so the check skips that one entry.
+
+## Inserts with and without a prefix, in 0.2.0
+
+Clients at `eu-west`, one request at a time; five sites on one 8-core machine with the [emulated WAN](../docs/local-cluster.md), three runs:
+
+| Median (p99) in ms | Java insert | HTTP insert | Redis `HSETNX` | `LATEST` read of an absent key | Failed with one other site cut off | With all cut off |
+| --- | --- | --- | --- | --- | --- | --- |
+| No prefix | 91-95 (121-128) | 91-92 (120-122) | 91-92 (120-128) | 89-90 (116-119) | 151 of 800 | 612 of 800 |
+| Prefix | 0.9-1.4 (5.6-6.6) | 0.7-1.0 (2.0-3.9) | 0.8 (1.6-2.9) | 0.7-0.8 (1.3-2.4) | 0 of 800 | 0 of 800 |

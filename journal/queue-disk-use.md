@@ -88,3 +88,15 @@ The progress file reaches the disk once in 30 s. Only an ext4 without a journal 
 A node spends 230 to 360 us of CPU per entry at this load; it was not profiled. Each append wakes the
 I/O thread, the journal thread twice (write, then flush), and the I/O thread again. Fewer and fuller
 entries, or a minimum interval between batches, are the next things to try.
+
+## The queue alone, before 0.3.0
+
+These figures come from a busy 32-core virtual machine with one disk, and are indicative only.
+
+| Measure | Result |
+| --- | --- |
+| Append to 3 nodes, with 4 logs of 250 entries/s of 15 KB | Per 10 s: p50 1.4 to 3.3 ms; p99 12 to 40 ms |
+| Cost of that load | 0.4 to 0.7 cores for the 3 nodes; 0.12 to 0.17 for the client |
+| Longest write gap when a node with 20 IOPS becomes needed (`lineal check --scenario slow-queue-node`) | 0.9 to 1.9 s |
+
+The first two rows come from [`QueueBenchmark`](../docs/queue.md#measuring), with the arguments `1 70 1500`.

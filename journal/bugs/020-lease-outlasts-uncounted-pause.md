@@ -29,7 +29,7 @@ The clock is raised to an offset, not by an amount, so the partitions and sites 
 **What remains.**
 
 - A master that is paused can order a waiting write before it has read any status. Its state is then the same as without a pause, so it would have to refuse or delay every write until a round trip to a process outside the pause.
-  A cut-off site must write without one (G16), and a cluster's only site has none. `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
+  A cut-off site must write without one (F6), and a cluster's only site has none. `ClockScenarioTest.writeExpiresInASuspensionOfItsWholeSiteThatNoClockCounts` is expected to fail.
 - A round trip bounds a clock no closer than its own length, so that much of a pause goes uncounted. Nothing is counted by a site whose leader has changed during the pause, since its new clock has no bound.
 
 **Cost.** Every `MONOTONIC` read, and so every read with a session token, takes one commit at its site: the median of sequential Redis reads rose from 0.14 to 1.2 ms, which is what a local `LATEST` read takes. That is one run of each build on a loaded machine. [Under load](../speed-measurements.md#021-against-020), with all other fixes, the p99 of local reads is about five times that of 0.2.0, and above its limit. The same run before this fix met the limits.

@@ -14,7 +14,7 @@ do the same, and an increment logs a sum of the leader's value.
 ([185](185-minority-replaces-healthy-record.md)) wins, and the write then repairs the others. Without a majority in 1 s, the write is refused unless one replica agrees with the leader. An unconditional replacement or delete
 needs no decision. Without a standby, an explicit move, a multi-site write and an expiry ask another site, since they need one anyway.
 
-That left two gaps. A write proceeded unchecked while no standby answered, because a refusal would make a standby's failure stop writes (N1, G16). And a standby that had copied from the suspect confirmed its record.
+That left two gaps. A write proceeded unchecked while no standby answered, because a refusal would make a standby's failure stop writes, also at a cut-off site (F6). And a standby that had copied from the suspect confirmed its record.
 
 **Second fix: the receivers repeat the write.** Such a mutation now also carries the names of the fields that it writes, or the amount of its increment, and whether it keeps the expiry time (`Derivation`, C10).
 A replica that has the previous version applies that to its own copy, and logs an error if the result differs. The altered content so stays at the suspect, as it does after a plain update, until `verify` repairs it.
@@ -29,7 +29,7 @@ the healthy copy was replaced, and `verify --repair` deleted the last right one.
 
 | Rejected | Why |
 | --- | --- |
-| Checking each page before it is stored | A copy to a standby would take a WAN round trip per page, and could not end at a cut-off site (N3, G16) |
+| Checking each page before it is stored | A copy to a standby would take a WAN round trip per page, and could not end at a cut-off site (P14, F6) |
 | A checksum in the record | An update of an uncached record could no longer skip its disk read, and every stored and wire format would change |
 | Only a hash of the previous record in the mutation | A receiver would notice the difference, but could not tell the written fields from the altered one |
 | Always asking another site when no standby is current | An increment or a session's update would cross the WAN, which a cut-off site cannot do |
@@ -53,12 +53,12 @@ A majority at one site decided a dispute, which is [bug 310](310-one-site-decide
 
 | Limit | Why it stays | Test |
 | --- | --- | --- |
-| A replica serves a copied record until its audit reaches it | It could otherwise not become readable at a cut-off site (N3, G16) | `standbyIsNotReadableWithAnUnauditedCopy` |
+| A replica serves a copied record until its audit reaches it | It could otherwise not become readable at a cut-off site (P14, F6) | `standbyIsNotReadableWithAnUnauditedCopy` |
 | With one or two sites, an audit only logs an error | The replicas of one site may share a copy; the version without that rule is described above | `standbyOfOneOfTwoSitesKeepsNoAlteredCopy` |
 | An audit skips a record that is written just then, and does not cover one that is attached to a forwarded reply (S6) | Not attempted | None |
 | A rebuild or a takeover spreads the record if no majority at two other sites decides: with one other site, with two of one replica, or without witnesses | Nothing tells the right content, and the master must have one | `rebuildOfOneOfTwoSitesReissuesNoRecordOfASuspect` |
 | The feed has the suspect's whole record if the write changes the expiry time or moves an expiring record, if the feed's leader is the suspect, or if that leader has not applied the write itself among its last 4,096 disputed ones, as after a restart | An update event never changes the expiry time, and consumers rely on that. A feed reads the master's log | `feedEventOfANewExpiryTimeHasNoAlteredField`, for the first case |
-| A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | G16 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
+| A `LATEST` read or a write of a record whose altered expiry time has passed deletes it, if no other replica answers within 400 ms | F6 needs that write to succeed | `writeKeepsARecordWithAnAlteredExpiryTimeWhileNoReplicaCanBeAsked` |
 
 By a model tester's reading, votes count towards a rebuild's 20 s without progress, so four undecided keys in one page end the audit of their range. That has no test, and no fix was attempted.
 
