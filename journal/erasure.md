@@ -81,3 +81,15 @@ They ran with `--sites 3 --seed 1`, on 7 cores:
 The first run of `purge-clock-steps` found two records with 8 s to live that were gone within 4 s. After a step of all clocks, the expiry clock took its
 tolerance of 2 s at once, and only then ran at twice the rate. The simulator's scenario had allowed 3 s. A step beyond the tolerance now gets none of it.
 An earlier run of `purge-cut-off` passed too, with 69,248 calls. Before that, one run each of `purge-cut-off` and `purge-clock-steps` was lost when the machine ran out of memory.
+
+## Summary of the run with 20 million keys
+
+On two local sites with a retention of 2 minutes, 20 million small records were created beside 10,000 others. Half were deleted, and half expired.
+Thirteen minutes after the last delete, all were purged, and a byte search found an erased key in no file. On an idle cluster that took 8 minutes.
+
+| | Before | At the peak | After |
+| --- | --- | --- | --- |
+| A storage node's cache and index, at most | 2.8 MB | 4.1 GB | 2.2 MB |
+| Its resident memory, at most | 1.9 GB | 6.3 GB | 2.1 GB |
+| Its disk, at most | 2.7 MB | 3.1 GB | 2.7 MB |
+| `export`; a full backup; Redis `SCAN`: medians of three, on a busy machine | 4.3 s; 4.3 s; 0.10 s | | 3.7 s; 3.4 s; 0.17 s |
