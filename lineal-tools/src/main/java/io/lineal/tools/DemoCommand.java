@@ -28,8 +28,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description = {
-      "Starts five sites, follows a password change through a move and a node kill, runs a short"
-          + " benchmark, and cleans up.",
+      "Starts five sites, runs a short benchmark, follows a password change through a move and a"
+          + " node kill, and cleans up.",
       "The exit code is 1 if an answer was wrong. A missed latency limit is only reported."
     })
 final class DemoCommand implements Callable<Integer>, JvmOptionsProvider {
@@ -65,29 +65,26 @@ final class DemoCommand implements Callable<Integer>, JvmOptionsProvider {
     PrintWriter narration = json ? spec.commandLine().getErr() : output;
     ClusterOptions options = ClusterOptions.forTemporaryDirectory();
     narration.println("Starting 5 sites, 60 to 150 ms apart, as 25 nodes and a WAN proxy");
-    Report report;
     try (LocalCluster cluster =
         LocalCluster.start(basePort == null ? options : options.withBasePort(basePort))) {
+      Report report = runBenchmark(cluster, narration);
+      if (json) {
+        Json.print(output, report);
+      }
+      if (report.violationCount() > 0) {
+        narration.println(TextReport.format(report));
+        return ExitCode.SOFTWARE;
+      }
+      narration.print(DemoSummary.format(report, Machine.detect().coreCount()));
+      narration.flush();
+      // The scenario kills a leader, so its standby must have recovered from the load.
+      cluster.waitUntilReady(LocalCluster.START_TIMEOUT);
       try (TravelScenario scenario = new TravelScenario(cluster, narration)) {
         scenario.run();
       }
-      report = runBenchmark(cluster, narration);
     }
-    if (json) {
-      Json.print(output, report);
-    } else {
-      output.println(TextReport.format(report));
-    }
-    if (!report.passed() && report.violationCount() == 0) {
-      narration.println(
-          String.format(
-              Locale.ROOT,
-              ("Every answer was correct, so the demo succeeds. The failed limits above are speed targets"
-                  + " for five data centers; here all sites share %d cores."),
-              Machine.detect().coreCount()));
-    }
-    narration.println("All processes are stopped and their data is deleted.");
-    return report.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    narration.printf("%nAll processes are stopped and their data is deleted.%n");
+    return ExitCode.OK;
   }
 
   private Report runBenchmark(LocalCluster cluster, PrintWriter narration)
@@ -101,9 +98,9 @@ final class DemoCommand implements Callable<Integer>, JvmOptionsProvider {
             .withDurationSeconds(DURATION_SECONDS);
     narration.printf(
         Locale.ROOT,
-        "%nRunning peak.toml at %,d operations/s on %d cores%n",
+        "%nChecking every answer under a load of %,d operations/s, for %d s%n",
         rate,
-        machine.coreCount());
+        WARMUP_SECONDS + DURATION_SECONDS);
     try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory())) {
       return new Benchmark(driver, workload, 0, spec.commandLine().getErr()).run(rate);
     }

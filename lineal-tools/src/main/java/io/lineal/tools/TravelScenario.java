@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** The first part of the demo: one user's record, from site to site and through a node kill. */
+/** The last part of the demo: one user's record, from site to site and through a node kill. */
 final class TravelScenario implements AutoCloseable {
   private static final String KEY = "user:ada";
   private static final String HOME_SITE = "us-west";
@@ -68,10 +68,7 @@ final class TravelScenario implements AutoCloseable {
     cluster.killNode(leader);
     writeField(DESTINATION_SITE, "password", "third");
     readAtEverySite();
-
-    printHeading("Restarting " + leader);
-    cluster.startNode(leader);
-    cluster.waitUntilReady(LocalCluster.START_TIMEOUT);
+    printHeading("Ada lost no change, and no site showed her an old password.");
   }
 
   @Override
