@@ -31,6 +31,7 @@
     <module>lineal-status</module>
     <module>lineal-queue</module>
     <module>lineal-store</module>
+    <module>lineal-migration</module>
     <module>lineal-frontend</module>
     <module>lineal-server</module>
     <module>lineal-admin</module>
@@ -183,6 +184,11 @@
       </dependency>
       <dependency>
         <groupId>io.lineal</groupId>
+        <artifactId>lineal-migration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
         <artifactId>lineal-frontend</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -270,6 +276,10 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-antrun-plugin</artifactId>
+          <version>3.1.0</version>
+        </plugin>
         <plugin>
           <artifactId>maven-assembly-plugin</artifactId>
           <version>3.8.0</version>

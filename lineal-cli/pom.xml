@@ -65,11 +65,12 @@
             <configuration>
               <rules>
                 <bannedDependencies>
-                  <message>The server archive must not depend on the test tools.</message>
+                  <message>The server archive must not depend on the test tools or on RocksDB.</message>
                   <excludes>
                     <exclude>io.lineal:lineal-bench</exclude>
                     <exclude>io.lineal:lineal-check</exclude>
                     <exclude>io.lineal:lineal-cluster</exclude>
+                    <exclude>org.rocksdb</exclude>
                   </excludes>
                 </bannedDependencies>
               </rules>
@@ -79,7 +80,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.1.0</version>
         <executions>
           <execution>
             <phase>prepare-package</phase>
@@ -102,7 +102,6 @@
                     </zip>
                   </sequential>
                 </macrodef>
-                <copyForLinux artifact="org.rocksdb:rocksdbjni" nativeFiles="*-linux64.so,*-linux-aarch64.so"/>
                 <copyForLinux artifact="org.xerial.snappy:snappy-java" nativeFiles="**/Linux/x86_64/*,**/Linux/aarch64/*"/>
                 <copyForLinux artifact="at.yawk.lz4:lz4-java" nativeFiles="**/linux/amd64/*,**/linux/aarch64/*"/>
                 <copyForLinux artifact="com.github.luben:zstd-jni" nativeFiles="linux/amd64/*,linux/aarch64/*"/>

@@ -29,12 +29,6 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
     </dependency>
-    <dependency>
-      <!-- Only to convert stores of format version 1. -->
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>9.9.3</version>
-    </dependency>
   </dependencies>
 
   <build>

@@ -26,6 +26,10 @@
       <artifactId>lineal-check</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-migration</artifactId>
+    </dependency>
+    <dependency>
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>
       <version>8.0.2</version>

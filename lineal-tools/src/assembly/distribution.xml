@@ -10,6 +10,10 @@
         <include>workloads/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../lineal-migration/target/linux-jars</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
   </fileSets>
   <componentDescriptors>
     <componentDescriptor>../../../lineal-cli/src/assembly/server-files.xml</componentDescriptor>

@@ -12,7 +12,7 @@ import picocli.CommandLine.Unmatched;
 /** Takes the names of the tool commands in the server archive, and says where they are. */
 @Command(hidden = true, description = "Is in the lineal-tools archive, not in the server archive.")
 final class AbsentToolCommand implements Callable<Integer> {
-  static final List<String> NAMES = List.of("demo", "cluster", "bench", "check");
+  static final List<String> NAMES = List.of("demo", "cluster", "bench", "check", "convert-stores");
 
   @Spec private CommandSpec spec;
 

@@ -18,6 +18,7 @@ import io.lineal.server.StorageNode;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.server.process.Machine;
 import io.lineal.server.process.ThreadPinner;
+import io.lineal.server.replica.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,9 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
     ListenPorts.checkAvailable(node.name(), node.getListenAddresses());
+    if (node instanceof StorageNodeConfig storageNode) {
+      DataDirectory.checkStoresConverted(config, storageNode);
+    }
     PrivateFiles.prepareDirectory(node.dataDirectory());
     switch (node) {
       case StorageNodeConfig storageNode -> runStorageNode(config, storageNode);

@@ -1,7 +1,6 @@
 package io.lineal.store;
 
 import io.lineal.files.DurableFiles;
-import io.lineal.store.upgrade.RocksDbConversion;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -10,35 +9,61 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** The directory of one partition's store, and those beside it. All methods block. */
-record PartitionPaths(Path store) {
+public record PartitionPaths(Path store) {
+  public static PartitionPaths of(Path dataDirectory, int partition) {
+    return new PartitionPaths(dataDirectory.resolve("partition-" + partition));
+  }
+
   /** Returns the version 1 store, which exists until all of it has been converted. */
-  Path getUnconverted() {
+  public Path getUnconverted() {
     return store.resolve("version-1");
   }
 
-  /** Creates the store's directory, and moves a version 1 store that has its name into it. */
-  void prepareStore() throws IOException {
-    deleteTrash();
-    Path moving = getSibling(".moving");
-    if (RocksDbConversion.isRocksDbStore(store) && !hasConversionStarted()) {
-      DurableFiles.move(store, moving);
+  /** Returns the file that exists if the last conversion found the version 1 store damaged. */
+  public Path getDamageMarker() {
+    return getUnconverted().resolve("damaged");
+  }
+
+  /** Returns true for a store of release 0.1.0, also if a part of it has been converted. */
+  public boolean hasVersion1Store() throws IOException {
+    return isVersion1Directory() || Files.exists(getMoving()) || Files.exists(getUnconverted());
+  }
+
+  /** Moves the version 1 store to {@link #getUnconverted}, or completes an interrupted move. */
+  public void moveVersion1Store() throws IOException {
+    if (isVersion1Directory()) {
+      DurableFiles.move(store, getMoving());
     }
-    DurableFiles.createDirectories(store);
-    if (Files.exists(moving)) {
-      DurableFiles.move(moving, getUnconverted());
+    prepareStore();
+    if (Files.exists(getMoving())) {
+      DurableFiles.move(getMoving(), getUnconverted());
       DurableFiles.sync(store.resolve(".."));
     }
   }
 
+  void prepareStore() throws IOException {
+    deleteTrash();
+    DurableFiles.createDirectories(store);
+  }
+
   /**
-   * Returns true if the directory has files of version 2. Files of version 1 beside them are an
-   * empty store that release 0.1.0 created when it was started on the converted directory.
+   * Files of version 1 beside those of version 2 are an empty store that release 0.1.0 created when
+   * it was started on the converted directory.
    */
-  private boolean hasConversionStarted() throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(store, "{*.segment,manifest.*,version-1}")) {
+  private boolean isVersion1Directory() throws IOException {
+    return Files.isDirectory(store)
+        && hasFile("{state,*.sst}")
+        && !hasFile("{*.segment,manifest.*,version-1}");
+  }
+
+  private boolean hasFile(String pattern) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(store, pattern)) {
       return files.iterator().hasNext();
     }
+  }
+
+  private Path getMoving() {
+    return getSibling(".moving");
   }
 
   /** Returns the store that is kept until its replacement is complete. */
@@ -51,7 +76,7 @@ record PartitionPaths(Path store) {
   }
 
   /** Renames {@code directory} first, so that a crash cannot leave a part of it in use. */
-  void deleteDirectory(Path directory) throws IOException {
+  public void deleteDirectory(Path directory) throws IOException {
     deleteTrash();
     if (Files.exists(directory)) {
       DurableFiles.move(directory, getSibling(".deleted"));

@@ -15,7 +15,6 @@ import io.lineal.store.disk.ThreadedReader;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Segment;
 import io.lineal.store.memory.PagePool;
-import io.lineal.store.upgrade.RocksDbConversion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,7 +95,6 @@ public final class StoreEngine implements AutoCloseable {
     this.maxSegmentAge = maxSegmentAge;
     this.keyring = keyring;
     DurableFiles.createDirectories(dataDirectory);
-    RocksDbConversion.deleteLibrary(dataDirectory);
   }
 
   /**
@@ -126,8 +124,7 @@ public final class StoreEngine implements AutoCloseable {
   }
 
   /**
-   * Opens or creates the store of {@code partition}, and first converts one of an earlier format.
-   * Its cache is then filled in the background.
+   * Opens or creates the store of {@code partition}. Its cache is then filled in the background.
    *
    * @param owner the thread that will use the store; its {@code execute} must be thread-safe
    * @param reader runs its callbacks on that thread
@@ -143,6 +140,12 @@ public final class StoreEngine implements AutoCloseable {
       DiskReader reader,
       Consumer<Throwable> onFailure)
       throws IOException {
+    if (getPaths(partition).hasVersion1Store()) {
+      String message = "the store in " + getPaths(partition).store() + " has format version 1";
+      throw Files.exists(getPaths(partition).getDamageMarker())
+          ? new CorruptStoreException(message + ", and is damaged", null)
+          : new IOException(message);
+    }
     PartitionPaths paths = prepareStore(partition, slots);
     StoreTasks tasks = new StoreTasks(owner, reader, congestion, onFailure);
     CachedStore store = openStore(paths, slots, tasks, cacheBytes, this::divideCache);
@@ -209,13 +212,6 @@ public final class StoreEngine implements AutoCloseable {
     waitUntilClosed(partition);
     PartitionPaths paths = getPaths(partition);
     paths.prepareStore();
-    if (Files.exists(paths.getUnconverted())) {
-      RocksDbConversion conversion = new RocksDbConversion(paths.getUnconverted(), slots);
-      try (OfflineStore target = openOffline(paths, slots)) {
-        conversion.convertTo(target);
-      }
-      paths.deleteDirectory(paths.getUnconverted());
-    }
     return paths;
   }
 
@@ -281,7 +277,7 @@ public final class StoreEngine implements AutoCloseable {
   }
 
   private PartitionPaths getPaths(int partition) {
-    return new PartitionPaths(dataDirectory.resolve("partition-" + partition));
+    return PartitionPaths.of(dataDirectory, partition);
   }
 
   /** The queue needs no limit of its own, because each reader limits its reads in flight. */

@@ -10,11 +10,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Adds the local cluster, the benchmark and the fault check to the {@code lineal} command. */
+/**
+ * Adds the local cluster, the benchmark, the fault check and the store migration to the {@code
+ * lineal} command.
+ */
 public final class Tools implements ToolProvider {
   @Override
   public List<Class<?>> listCommands() {
-    return List.of(DemoCommand.class, ClusterCommand.class, BenchCommand.class, CheckCommand.class);
+    return List.of(
+        DemoCommand.class,
+        ClusterCommand.class,
+        BenchCommand.class,
+        CheckCommand.class,
+        ConvertStoresCommand.class);
   }
 
   @Override

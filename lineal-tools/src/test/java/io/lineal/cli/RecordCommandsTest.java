@@ -56,15 +56,6 @@ final class RecordCommandsTest {
     }
   }
 
-  /** A killed node would leave a copy in the temporary directory behind, 15 MB each time. */
-  @Test
-  void rocksDbLibraryIsNotExtractedToTheTemporaryDirectory() {
-    for (NodeConfig node : cluster.getConfig().getStorageNodes()) {
-      assertThat(cluster.getDirectory().resolve("tmp").resolve(node.name()))
-          .isDirectoryNotContaining("glob:**/librocksdbjni*");
-    }
-  }
-
   @Test
   void sessionSeesItsWriteAtAnotherSite() throws IOException {
     String token =

@@ -20,6 +20,7 @@ import io.lineal.client.Write;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.protocol.Key;
@@ -81,6 +82,9 @@ class UpgradeTest {
             .atMost(Duration.ofMinutes(10))
             .ignoreExceptions()
             .until(() -> new DatagramSocket(FIRST_ADDRESS.toSocketAddress()), Objects::nonNull);
+    if (getRelease().equals("0.1.0")) {
+      convertStores(directory.resolve("cluster/cluster.toml"));
+    }
     Map<String, String> settings = Map.of(Settings.IMPORTS, "value");
     cluster =
         LocalCluster.start(
@@ -96,6 +100,28 @@ class UpgradeTest {
                 settings,
                 /* secure= */ false));
     clients = cluster.getConfig().sites().stream().map(SiteClients::connectClient).toList();
+  }
+
+  /** Also checks that each node refuses to start before the conversion, and changes no file. */
+  private static void convertStores(Path configFile) throws IOException {
+    for (NodeConfig node : ClusterConfig.read(configFile, false).getStorageNodes()) {
+      Map<Path, Object> changeTimes = readChangeTimes(node.dataDirectory());
+      runCommand("server", "--config", configFile, "--node", node.name())
+          .assertFailure(1, "lineal convert-stores --config FILE --node " + node.name());
+      assertThat(readChangeTimes(node.dataDirectory())).isEqualTo(changeTimes);
+
+      runCommand("convert-stores", "--config", configFile, "--node", node.name()).assertSuccess();
+    }
+  }
+
+  private static Map<Path, Object> readChangeTimes(Path directory) throws IOException {
+    Map<Path, Object> changeTimes = new TreeMap<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        changeTimes.put(file, Files.getAttribute(file, "unix:ctime"));
+      }
+    }
+    return changeTimes;
   }
 
   @AfterAll

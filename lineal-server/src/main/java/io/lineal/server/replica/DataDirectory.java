@@ -11,6 +11,7 @@ import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.SiteNames;
 import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.process.KernelClock;
+import io.lineal.store.PartitionPaths;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -48,6 +49,7 @@ public final class DataDirectory implements AutoCloseable {
   /** The names by site ID when the directory was created. */
   private static final String SITES = "sites";
 
+  private static final String STORE_DIRECTORY = "store";
   private static final String QUEUE_ID = "queue_incarnation";
 
   private final Path root;
@@ -127,7 +129,24 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public Path getStoreDirectory() {
-    return root.resolve("store");
+    return root.resolve(STORE_DIRECTORY);
+  }
+
+  public static Path getStoreDirectory(StorageNodeConfig node) {
+    return node.dataDirectory().resolve(STORE_DIRECTORY);
+  }
+
+  /** Throws, without changing a file, if {@code node} has a store that must be converted first. */
+  public static void checkStoresConverted(ClusterConfig config, StorageNodeConfig node)
+      throws IOException {
+    for (int partition = 0; partition < config.partitionCount(); partition++) {
+      PartitionPaths paths = PartitionPaths.of(getStoreDirectory(node), partition);
+      if (paths.hasVersion1Store() && !Files.exists(paths.getDamageMarker())) {
+        throw new IOException(
+            "%s is a store of release 0.1.0; run 'lineal convert-stores --config FILE --node %s' of the lineal-tools archive, and start the node again"
+                .formatted(paths.store(), node.name()));
+      }
+    }
   }
 
   /** Returns the ID of the queue whose log the stores reflect, or null before the first contact. */

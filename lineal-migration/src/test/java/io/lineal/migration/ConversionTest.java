@@ -1,14 +1,19 @@
-package io.lineal.store;
+package io.lineal.migration;
 
-import static io.lineal.store.TestRecords.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.encryption.Keyring;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.store.PartitionStore;
+import io.lineal.store.StoreEngine;
+import io.lineal.store.SystemScheduler;
 import io.lineal.store.disk.CorruptStoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,8 +21,16 @@ import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -38,24 +51,30 @@ import org.rocksdb.RocksDBException;
 final class ConversionTest {
   private static final int RANGE_COUNT = 16;
   private static final int RECORD_BYTES = 2000;
+  private static final SlotRange SLOTS = new SlotRange(0, Slots.COUNT);
+  private static final Duration MAX_SEGMENT_AGE = Duration.ofDays(1);
   private static final byte[] METADATA = {7, 8, 9};
   private static final List<Key> KEYS =
-      IntStream.range(0, 8000).mapToObj(TestRecords::createKey).sorted().toList();
+      IntStream.range(0, 8000).mapToObj(index -> Key.of("user:" + index)).sorted().toList();
 
   private final Path directory;
-  private final StoreFixture fixture;
+  private final Path dataDirectory;
+  private final StoreEngine engine;
+  private final ScheduledExecutorService ownerThread =
+      new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
 
   ConversionTest(@TempDir Path dataDirectory) throws IOException, RocksDBException {
     directory = Files.createDirectory(dataDirectory.resolve("partition-0"));
     Files.createFile(dataDirectory.resolve("librocksdbjni-linux64.so"));
-    fixture = new StoreFixture(dataDirectory, 1 << 20);
+    this.dataDirectory = dataDirectory;
+    engine = new StoreEngine(dataDirectory, 1 << 20, MAX_SEGMENT_AGE, Keyring.createEmpty());
     try (Options options = new Options().setCreateIfMissing(true);
         FlushOptions flushing = new FlushOptions();
         RocksDB database = RocksDB.open(options, directory.toString())) {
       for (Key key : KEYS) {
-        database.put(encodeKey(getRange(key), key), createRecord(key, 1, RECORD_BYTES));
+        database.put(encodeKey(getRange(key), key), createRecord(key, 1));
         if (getVersion(key) == 2) {
-          database.put(encodeKey(256 + getRange(key), key), createRecord(key, 2, RECORD_BYTES));
+          database.put(encodeKey(256 + getRange(key), key), createRecord(key, 2));
         }
       }
       database.flush(flushing);
@@ -64,27 +83,31 @@ final class ConversionTest {
   }
 
   @AfterEach
-  void closeFixture() {
-    fixture.close();
+  void closeEngine() throws InterruptedException {
+    ownerThread.shutdownNow();
+    assertThat(ownerThread.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    engine.close();
   }
 
   @Test
   void interruptedConversionResumesAndLeavesNoOldFile() throws IOException {
     Path obstacle = Files.createDirectories(directory.resolve("converted-5.tmp/obstacle"));
-    assertThatThrownBy(fixture::open).isInstanceOf(IOException.class);
+    assertThatThrownBy(this::convertStore).isInstanceOf(IOException.class);
+    assertThatThrownBy(this::openStore).isExactlyInstanceOf(IOException.class);
     assertThat(directory.resolve("version-1/converted-4")).exists();
     Path movedObstacle = directory.resolve("version-1").resolve(directory.relativize(obstacle));
     Files.delete(movedObstacle);
     Files.deleteIfExists(movedObstacle.getParent());
 
-    BlockingStore store = fixture.open();
+    assertThat(convertStore()).isTrue();
+    assertThat(convertStore()).isFalse();
+    PartitionStore store = openStore();
 
-    assertThat(store.store().getInitialMetadata()).isEqualTo(METADATA);
-    List<ScanPage.Entry> entries = store.scanAll(1 << 20, (_, _) -> true);
+    assertThat(store.getInitialMetadata()).isEqualTo(METADATA);
+    List<ScanPage.Entry> entries = scanAll(store);
     assertThat(entries.stream().map(ScanPage.Entry::key).toList()).isEqualTo(KEYS);
     for (ScanPage.Entry entry : entries) {
-      assertThat(entry.record())
-          .isEqualTo(createRecord(entry.key(), getVersion(entry.key()), RECORD_BYTES));
+      assertThat(entry.record()).isEqualTo(createRecord(entry.key(), getVersion(entry.key())));
     }
     try (Stream<Path> files = Files.list(directory)) {
       assertThat(files.map(file -> file.getFileName().toString()))
@@ -93,23 +116,45 @@ final class ConversionTest {
     assertThat(directory.getParent()).isDirectoryNotContaining("glob:**.so");
   }
 
+  @Test
+  void engineRefusesAnUnconvertedStoreAndChangesNothing() throws IOException {
+    List<Path> files = listFiles();
+
+    assertThatThrownBy(this::openStore)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("format version 1");
+
+    assertThat(listFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void conversionCompletesAnInterruptedMove() throws IOException {
+    Files.move(directory, directory.resolveSibling("partition-0.moving"));
+    assertThatThrownBy(this::openStore).isExactlyInstanceOf(IOException.class);
+
+    assertThat(convertStore()).isTrue();
+
+    assertThat(scanAll(openStore())).hasSameSizeAs(KEYS);
+  }
+
   /** Release 0.1.0 creates an empty store in a directory that 0.2.0 has converted. */
   @Test
   void emptyVersion1StoreBesideTheSegmentsReplacesNothing() throws IOException, RocksDBException {
-    fixture.engine.openOffline(0, new SlotRange(0, Slots.COUNT)).close();
+    assertThat(convertStore()).isTrue();
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB database = RocksDB.open(options, directory.toString())) {
       writeState(database.getLatestSequenceNumber());
     }
 
-    assertThat(fixture.open().scanAll(1 << 20, (_, _) -> true)).hasSameSizeAs(KEYS);
+    assertThat(convertStore()).isFalse();
+    assertThat(scanAll(openStore())).hasSameSizeAs(KEYS);
   }
 
   @Test
   void storeThatIsOlderThanItsCheckpointIsCorrupt() throws IOException {
     writeState(Long.MAX_VALUE);
 
-    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+    checkDamageIsReported();
   }
 
   @Test
@@ -118,13 +163,13 @@ final class ConversionTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 16 * 15] ^= 1;
     Files.write(file, bytes);
-    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+    checkDamageIsReported();
 
-    fixture.engine.startReplacement(0);
+    engine.startReplacement(0);
 
-    assertThat(fixture.open().scanAll(1 << 20, (_, _) -> true)).isEmpty();
+    assertThat(scanAll(openStore())).isEmpty();
     assertThat(directory.resolveSibling("partition-0.replaced/version-1/state")).exists();
-    fixture.engine.deleteReplaced(0);
+    engine.deleteReplaced(0);
     assertThat(directory.resolveSibling("partition-0.replaced")).doesNotExist();
   }
 
@@ -136,7 +181,7 @@ final class ConversionTest {
     bytes[bytes.length / 16 * 15] ^= 1;
     Files.write(file, bytes);
 
-    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+    checkDamageIsReported();
   }
 
   @ParameterizedTest
@@ -146,7 +191,7 @@ final class ConversionTest {
     byte[] bytes = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
 
-    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+    checkDamageIsReported();
   }
 
   @ParameterizedTest
@@ -154,7 +199,63 @@ final class ConversionTest {
   void missingFileIsReported(String filePattern) throws IOException {
     Files.delete(findFile(filePattern));
 
-    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+    checkDamageIsReported();
+  }
+
+  /** A node replaces a store only after a {@link CorruptStoreException}. */
+  private void checkDamageIsReported() {
+    assertThatThrownBy(this::convertStore).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptStoreException.class);
+  }
+
+  private boolean convertStore() throws IOException {
+    try (StoreMigration migration = new StoreMigration(dataDirectory, MAX_SEGMENT_AGE)) {
+      return migration.convertStore(0, SLOTS);
+    }
+  }
+
+  private PartitionStore openStore() throws IOException {
+    SystemScheduler owner =
+        new SystemScheduler() {
+          @Override
+          public void execute(Runnable task) {
+            schedule(0, task);
+          }
+
+          @Override
+          public void schedule(long delayNanos, Runnable task) {
+            var _ = ownerThread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+          }
+        };
+    return engine.open(0, SLOTS, owner, engine.createThreadedReader(owner), _ -> {});
+  }
+
+  private List<ScanPage.Entry> scanAll(PartitionStore store) {
+    List<ScanPage.Entry> entries = new ArrayList<>();
+    for (ScanPosition next = ScanPosition.atSlot(0); next != null; ) {
+      ScanPosition start = next;
+      CompletableFuture<ScanPage> page = new CompletableFuture<>();
+      ownerThread.execute(() -> store.scan(start, 1 << 20, (_, _) -> true, page::complete));
+      entries.addAll(page.orTimeout(1, TimeUnit.MINUTES).join().entries());
+      next = page.join().next();
+    }
+    return entries;
+  }
+
+  /** Returns an opaque, half-compressible record. */
+  private static byte[] createRecord(Key key, int version) {
+    byte[] record = new byte[RECORD_BYTES];
+    new Random(Arrays.hashCode(key.getBytes()) * 31L + version).nextBytes(record);
+    Arrays.fill(record, 0, RECORD_BYTES / 2, (byte) 0);
+    RecordFormat.setState(record, version, 0, false);
+    RecordFormat.setLastMutation(record, 1, version);
+    return record;
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(dataDirectory)) {
+      return files.sorted().toList();
+    }
   }
 
   private Path findFile(String pattern) throws IOException {

@@ -1,4 +1,4 @@
-package io.lineal.store.upgrade;
+package io.lineal.migration;
 
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;

@@ -1,4 +1,4 @@
-package io.lineal.store.upgrade;
+package io.lineal.migration;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.files.DurableFiles;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * needs little more space than the old store had. An empty file {@code converted-N} says that range
  * N is durable in the new store, and lets an interrupted conversion continue after it.
  */
-public final class RocksDbConversion {
+final class RocksDbConversion {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbConversion.class);
   private static final int MAX_RANGE_COUNT = 16;
 
@@ -31,7 +31,7 @@ public final class RocksDbConversion {
   private final RocksDbState state;
 
   /** Checks that {@code directory} has a store of {@code slots}. */
-  public RocksDbConversion(Path directory, SlotRange slots) throws IOException {
+  RocksDbConversion(Path directory, SlotRange slots) throws IOException {
     this.directory = directory;
     state = RocksDbState.read(directory);
     RecordLog.checkSlots(directory, state.slots(), slots);
@@ -40,29 +40,14 @@ public final class RocksDbConversion {
     }
   }
 
-  /** Returns true if {@code directory} has a version 1 store whose creation was completed. */
-  public static boolean isRocksDbStore(Path directory) throws IOException {
-    return Files.isDirectory(directory)
-        && (hasFile(directory, RocksDbState.FILE_NAME) || hasFile(directory, "*.sst"));
-  }
-
   private static boolean hasFile(Path directory, String pattern) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, pattern)) {
       return files.iterator().hasNext();
     }
   }
 
-  /** Deletes the native library that the build of version 1 unpacked beside its stores. */
-  public static void deleteLibrary(Path dataDirectory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDirectory, "librocksdbjni*")) {
-      for (Path file : files) {
-        Files.delete(file);
-      }
-    }
-  }
-
   /** Copies what {@code target} still lacks. The caller then deletes the old store's directory. */
-  public void convertTo(OfflineStore target) throws IOException {
+  void convertTo(OfflineStore target) throws IOException {
     // By default the library is unpacked to a new temporary file, which a killed process leaves.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     RocksDB.loadLibrary();

@@ -1,4 +1,4 @@
-package io.lineal.store.upgrade;
+package io.lineal.migration;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Bytes;
@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 record RocksDbState(
     SlotRange slots, long sequenceNumber, long rewriteCount, byte @Nullable [] metadata) {
-  static final String FILE_NAME = "state";
-
   private static final int HEADER_BYTES = 33;
 
   static RocksDbState read(Path directory) throws IOException {
-    Path file = directory.resolve(FILE_NAME);
+    Path file = directory.resolve("state");
     byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : Bytes.EMPTY;
     if (bytes.length < HEADER_BYTES || Bytes.getInt(bytes, 0) != computeChecksum(bytes)) {
       throw new CorruptStoreException(file + " is missing, or has a wrong checksum", null);

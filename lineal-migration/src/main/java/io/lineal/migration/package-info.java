@@ -1,2 +1,2 @@
 /** The conversion of stores of format version 1, which were RocksDB databases. */
-package io.lineal.store.upgrade;
+package io.lineal.migration;
