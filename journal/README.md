@@ -174,6 +174,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Tests that fail on 0.1.0](regression-tests.md)
 - [The time of CI](ci-time.md)
 - [A server archive without the test tools](server-archive.md)
+- [The conversion of RocksDB stores, outside the server](store-migration.md)
 - [Our assumptions against the libraries' sources](library-assumptions.md)
 - [Reviews of the operations features, and of the purge and erasure](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)
