@@ -21,7 +21,7 @@ A model tester of that fix forgot `--key-column` in one late repeat. That failed
 The tester also showed that `/dev/stdin` failed for an unlinked file, which now just has no receipt; only the tester's script checks that.
 
 **What stays.** Standard input, a file that was changed or copied, and one in a read-only directory have no receipt. A key that was deleted before the first import can be purged before the receipt is old enough.
-In each case the cluster gets the same request, in the same state, as for a key that never existed, and must insert that one. Only a trace of the key could separate them, and erasure (E7) forbids that.
+In each case the cluster gets the same request, in the same state, as for a key that never existed, and must insert that one. Only a trace of the key could separate them, and [erasure](../../docs/erasure.md) forbids that.
 
 **Cost.** The file is read twice, and a receipt is left beside it. The node status has `tombstone_retention_millis`.
 
