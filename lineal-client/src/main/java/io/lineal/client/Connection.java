@@ -202,12 +202,26 @@ final class Connection {
 
   /** Returns the longer of the backlog and an overload's delay. For any thread. */
   long getQueueDelayNanos() {
-    return Math.max(getBacklogNanos(), throttle.getOverloadDelayNanos());
+    return getQueueDelayNanos(this);
+  }
+
+  /**
+   * Returns a delay that is comparable with that of {@code other}. The backlog advances in steps of
+   * a check, which is too coarse beside an overloaded connection. For any thread.
+   */
+  long getQueueDelayNanos(Connection other) {
+    boolean usesPrediction = throttle.isOverloaded() || other.throttle.isOverloaded();
+    return Math.max(getBacklogNanos(), usesPrediction ? throttle.getPredictedDelayNanos() : 0);
   }
 
   /** O9: returns true if {@code call} would wait too long for the server. For any thread. */
   boolean refusesCall(ClientCall<?> call) {
     return throttle.refusesCall(getBacklogNanos(), call.deadlineNanos);
+  }
+
+  /** O9: counts a call that the client's limit has refused. For any thread. */
+  void countRefusal() {
+    throttle.countRefusal();
   }
 
   String describeFailure() {

@@ -84,8 +84,24 @@ final class ConnectionSelector {
 
   /** Returns true if the connection that a routed call tries first refuses it. For any thread. */
   boolean refusesCall(ClientCall<?> call) {
+    Connection connection = findFirstConnection(call);
+    return connection != null && connection.refusesCall(call);
+  }
+
+  /** O9: counts a call that the client's limit has refused. For any thread. */
+  void countRefusal(ClientCall<?> call) {
+    Connection connection = findFirstConnection(call);
+    if (connection != null) {
+      connection.countRefusal();
+    }
+  }
+
+  private @Nullable Connection findFirstConnection(ClientCall<?> call) {
+    if (call.node != ClientCall.ROUTED) {
+      return null;
+    }
     List<Connection> readers = routes.get(call.partition).readers();
-    return !readers.isEmpty() && readers.get(selectFirstReader(call, readers)).refusesCall(call);
+    return readers.isEmpty() ? null : readers.get(selectFirstReader(call, readers));
   }
 
   /**
@@ -186,8 +202,8 @@ final class ConnectionSelector {
     boolean prefersStandby =
         call.isStandbyAllowed()
             && readers.size() > 1
-            && readers.get(0).getQueueDelayNanos()
-                > readers.get(1).getQueueDelayNanos() + MIN_STANDBY_GAIN_NANOS;
+            && readers.get(0).getQueueDelayNanos(readers.get(1))
+                > readers.get(1).getQueueDelayNanos(readers.get(0)) + MIN_STANDBY_GAIN_NANOS;
     return prefersStandby ? 1 : 0;
   }
 

@@ -131,9 +131,10 @@ final class Dispatcher {
                   + call.byteCount
                   + " bytes; maxInFlightBytes is "
                   + limiter.getMaxBytes()));
-    } else if (call.node == ClientCall.ROUTED && selector.refusesCall(call)) {
+    } else if (selector.refusesCall(call)) {
       call.completeExceptionally(RefusedException.forOverload(OverloadCause.CLIENT_THROTTLE));
     } else if (!limiter.tryAcquire(call.byteCount)) {
+      selector.countRefusal(call);
       call.completeExceptionally(
           RefusedException.forOverload(
               OverloadCause.CLIENT_IN_FLIGHT,

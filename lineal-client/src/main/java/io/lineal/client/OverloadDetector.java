@@ -6,8 +6,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * O9: distinguishes an overload of one connection from the jitter of a machine or a network
- * (journal/jitter.md). A delay alone proves nothing: an overload needs a queue that does not drain,
- * and lasts only while its refusals are many and leave the server with work.
+ * (journal/jitter.md). Shortening a queue costs as many refusals as it has requests, so an overload
+ * starts only after half as many have been refused anyway. It lasts while the refusals exceed the
+ * server's spare capacity.
  *
  * <p>Time is counted in the connection's checks, so a pause of this process adds none.
  */
@@ -15,64 +16,61 @@ final class OverloadDetector {
   /** The shortest target delay of an overload. */
   static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final long MAX_TARGET_EXTENSION_NANOS = MILLISECONDS.toNanos(40);
+  private static final long TARGET_STEP_NANOS = MILLISECONDS.toNanos(10);
   private static final long MIN_STANDING_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A queue is standing after this many checks, or a quarter more if it is draining. */
-  private static final int STANDING_CHECK_COUNT = 40;
+  /** A queue is standing after this many checks. */
+  private static final int STANDING_CHECK_COUNT = 10;
+
+  /** The count if the calls have not become more frequent, so the machine has become slower. */
+  private static final int SLOWDOWN_CHECK_COUNT = 100;
+
+  /** Calls have become more frequent if their rate exceeds the usual one by this factor. */
+  private static final double MIN_SURGE_FACTOR = 1.3;
+
+  /** The usual rate is a moving average over about this many checks without a queue. */
+  private static final int USUAL_RATE_CHECK_COUNT = 64;
 
   private static final int INTERVAL_CHECK_COUNT = 5;
 
-  /** For this many checks after an overload, one interval is enough, as it may only have paused. */
-  private static final int RELAPSE_CHECK_COUNT = 60;
-
-  /** An overload ends after this many intervals that refuse under a tenth of the calls. */
+  /** An overload ends after this many intervals with spare capacity for the refused calls. */
   private static final int CALM_INTERVAL_COUNT = 2;
-
-  private static final double MAX_TARGET_FACTOR = 4;
 
   private final LongAdder refusedCount = new LongAdder();
   private int standingCheckCount;
-  private long peakDelayNanos;
-  private int relapseCheckCount;
+  private double usualCallsPerCheck;
   private int intervalCheckCount;
   private int calmIntervalCount;
   private long intervalSentCount;
   private long peakAdmittedCount;
   private int pongCount;
+
+  /** The pongs that found the queue empty. */
   private int idlePongCount;
 
+  /** The pongs that found the queue well below its target, the idle ones included. */
+  private int earlyPongCount;
+
   // Any thread reads these.
-  private volatile boolean standing;
   private volatile boolean overloaded;
-  private volatile double targetFactor = 1;
+  private volatile long targetExtensionNanos;
 
   void reset() {
     standingCheckCount = 0;
-    relapseCheckCount = 0;
-    intervalCheckCount = 0;
     calmIntervalCount = 0;
     peakAdmittedCount = 0;
-    standing = false;
     overloaded = false;
-    targetFactor = 1;
-  }
-
-  boolean isStanding() {
-    return standing;
+    targetExtensionNanos = 0;
   }
 
   boolean isOverloaded() {
     return overloaded;
   }
 
-  /** Returns the factor by which jitter has lengthened the target delay. */
-  double getTargetFactor() {
-    return targetFactor;
-  }
-
-  /** For any thread. */
-  void startOverload() {
-    overloaded = true;
+  /** Returns the time by which jitter has lengthened the target delay. */
+  long getTargetExtensionNanos() {
+    return targetExtensionNanos;
   }
 
   /** For any thread. */
@@ -83,8 +81,11 @@ final class OverloadDetector {
   /** {@code hadQueue} is false if too few requests preceded the ping to explain any delay. */
   void recordPong(long delayNanos, boolean hadQueue) {
     pongCount++;
-    if (!hadQueue || (double) delayNanos < targetFactor * MIN_TARGET_NANOS / 2) {
+    if (!hadQueue || delayNanos < MIN_TARGET_NANOS / 4) {
       idlePongCount++;
+    }
+    if (!hadQueue || delayNanos < MIN_TARGET_NANOS / 2 + targetExtensionNanos) {
+      earlyPongCount++;
     }
   }
 
@@ -93,43 +94,60 @@ final class OverloadDetector {
    *
    * @param delayNanos the age of the oldest unanswered ping, beyond the shortest round trip
    * @param sentCount the requests that the connection has sent in all
+   * @param unreadCount those of them that no pong has confirmed
    */
-  void check(long delayNanos, boolean isSilent, long sentCount) {
-    if (!overloaded) {
-      if (!isSilent) {
-        updateStanding(delayNanos);
+  void check(long delayNanos, boolean isSilent, long sentCount, long unreadCount) {
+    if (overloaded) {
+      if (++intervalCheckCount == INTERVAL_CHECK_COUNT) {
+        finishInterval(sentCount, isSilent);
       }
+    } else if (isSilent) {
+      refusedCount.reset(); // Calls for a silent server wait for a failover.
+    } else if (delayNanos < MIN_STANDING_DELAY_NANOS) {
+      double callsPerCheck = computeCallsPerCheck(sentCount, standingCheckCount + 1);
+      usualCallsPerCheck += (callsPerCheck - usualCallsPerCheck) / USUAL_RATE_CHECK_COUNT;
+      standingCheckCount = 0;
       startInterval(sentCount);
-    } else if (++intervalCheckCount == INTERVAL_CHECK_COUNT) {
-      finishInterval(sentCount, isSilent);
+    } else {
+      standingCheckCount++;
+      boolean isSurge =
+          computeCallsPerCheck(sentCount, standingCheckCount)
+              > MIN_SURGE_FACTOR * usualCallsPerCheck;
+      if (standingCheckCount >= (isSurge ? STANDING_CHECK_COUNT : SLOWDOWN_CHECK_COUNT)
+          && refusedCount.sum() * 2 > unreadCount) {
+        overloaded = true;
+        startInterval(sentCount);
+      }
     }
   }
 
-  private void updateStanding(long delayNanos) {
-    boolean hasQueue = delayNanos >= MIN_STANDING_DELAY_NANOS;
-    standingCheckCount = hasQueue ? standingCheckCount + 1 : 0;
-    peakDelayNanos = hasQueue ? Math.max(peakDelayNanos, delayNanos) : 0;
-    boolean isDraining = delayNanos < peakDelayNanos * 3 / 4;
-    int requiredCount = isDraining ? STANDING_CHECK_COUNT * 5 / 4 : STANDING_CHECK_COUNT;
-    relapseCheckCount = Math.max(relapseCheckCount - 1, 0);
-    standing = standingCheckCount >= (relapseCheckCount > 0 ? INTERVAL_CHECK_COUNT : requiredCount);
+  private double computeCallsPerCheck(long sentCount, int checkCount) {
+    return (double) (sentCount - intervalSentCount + refusedCount.sum()) / checkCount;
   }
 
   private void finishInterval(long sentCount, boolean isSilent) {
     long admittedCount = sentCount - intervalSentCount;
-    // Calls for a silent server must wait for a failover.
-    boolean isCalm = (isSilent && pongCount == 0) || refusedCount.sum() * 9 <= admittedCount;
-    calmIntervalCount = isCalm ? calmIntervalCount + 1 : 0;
+    long refusalCount = refusedCount.sum();
     peakAdmittedCount = Math.max(peakAdmittedCount * 31 / 32, admittedCount);
-    // The refusals cost throughput if the queue often runs empty, or the network has become slower.
-    boolean losesThroughput =
-        idlePongCount * 4 > pongCount || admittedCount < peakAdmittedCount / 2;
-    double factor = losesThroughput ? 2 * targetFactor : Math.max(targetFactor * 3 / 4, 1);
+    boolean hasCollapsed =
+        admittedCount < peakAdmittedCount / 2 && targetExtensionNanos == MAX_TARGET_EXTENSION_NANOS;
+    boolean isCalm =
+        (isSilent && pongCount == 0)
+            || hasCollapsed
+            || refusalCount == 0
+            || refusalCount * pongCount < earlyPongCount * (admittedCount + refusalCount);
+    calmIntervalCount = isCalm ? calmIntervalCount + 1 : 0;
+    // A delay that does not depend on the load looks like a queue. The calls that it refuses are
+    // either under a quarter, or reduce the throughput by a quarter.
+    boolean mayLoseThroughput =
+        idlePongCount * 8 > pongCount
+            || refusalCount * 3 < admittedCount
+            || admittedCount < peakAdmittedCount * 3 / 4;
+    long stepNanos = mayLoseThroughput ? TARGET_STEP_NANOS : -TARGET_STEP_NANOS;
+    targetExtensionNanos =
+        Math.min(Math.max(targetExtensionNanos + stepNanos, 0), MAX_TARGET_EXTENSION_NANOS);
     if (calmIntervalCount == CALM_INTERVAL_COUNT) {
       reset();
-      relapseCheckCount = RELAPSE_CHECK_COUNT;
-    } else {
-      targetFactor = Math.min(factor, MAX_TARGET_FACTOR);
     }
     startInterval(sentCount);
   }
@@ -140,5 +158,6 @@ final class OverloadDetector {
     refusedCount.reset();
     pongCount = 0;
     idlePongCount = 0;
+    earlyPongCount = 0;
   }
 }

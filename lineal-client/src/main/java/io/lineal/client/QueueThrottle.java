@@ -20,9 +20,6 @@ final class QueueThrottle {
   /** Without an overload, only a delay beyond this fraction of a call's timeout refuses it. */
   private static final double TIMEOUT_PER_BURST_DELAY = 2.5;
 
-  /** A standing queue starts an overload once it uses this fraction of a timeout. */
-  private static final int TIMEOUT_PER_STANDING_DELAY = 8;
-
   /** In an overload, refusals begin at this fraction, and are certain at twice the delay. */
   private static final int TIMEOUT_PER_TARGET_DELAY = 100;
 
@@ -149,12 +146,22 @@ final class QueueThrottle {
       predictDelay();
     }
     long delayNanos = oldest == null ? 0 : nowNanos - oldest.sentNanos() - getBaseNanos();
-    detector.check(delayNanos, isSilent, sentCount);
+    detector.check(delayNanos, isSilent, sentCount, sentCount - readCount);
   }
 
-  /** Returns the delay of a new request during an overload, and otherwise 0. For any thread. */
-  long getOverloadDelayNanos() {
-    return detector.isOverloaded() ? predictedDelayNanos : 0;
+  /** For any thread. */
+  boolean isOverloaded() {
+    return detector.isOverloaded();
+  }
+
+  /** Returns the time that a new request would wait. For any thread. */
+  long getPredictedDelayNanos() {
+    return predictedDelayNanos;
+  }
+
+  /** Counts a call for this connection that another limit has refused. For any thread. */
+  void countRefusal() {
+    detector.countRefusal();
   }
 
   /**
@@ -175,22 +182,16 @@ final class QueueThrottle {
 
   private boolean isTooLate(long backlogNanos, long timeoutNanos) {
     long delayNanos = predictedDelayNanos;
-    if (backlogNanos >= MIN_BACKLOG_NANOS) {
-      if (detector.isStanding() && backlogNanos * TIMEOUT_PER_STANDING_DELAY > timeoutNanos) {
-        detector.startOverload();
-        return true;
-      }
-      if (backlogNanos > timeoutNanos
-          || (double) delayNanos > (double) timeoutNanos / TIMEOUT_PER_BURST_DELAY) {
-        return true;
-      }
+    if (backlogNanos >= MIN_BACKLOG_NANOS
+        && (backlogNanos > timeoutNanos
+            || (double) delayNanos > (double) timeoutNanos / TIMEOUT_PER_BURST_DELAY)) {
+      return true;
     }
     long targetNanos =
-        Math.max(
-            timeoutNanos / TIMEOUT_PER_TARGET_DELAY,
-            (long) (OverloadDetector.MIN_TARGET_NANOS * detector.getTargetFactor()));
+        Math.max(timeoutNanos / TIMEOUT_PER_TARGET_DELAY, OverloadDetector.MIN_TARGET_NANOS);
     return detector.isOverloaded()
-        && delayNanos - targetNanos > ThreadLocalRandom.current().nextLong(targetNanos);
+        && delayNanos - targetNanos - detector.getTargetExtensionNanos()
+            > ThreadLocalRandom.current().nextLong(targetNanos);
   }
 
   /**

@@ -30,6 +30,7 @@ class QueueThrottleTest {
   private final List<Long> delays = new ArrayList<>();
   private Random random = new Random(0);
   private long networkDelayNanos;
+  private int maxInFlightCount = Integer.MAX_VALUE;
   private int probeCount;
   private int refusedCount;
   private int lastRequestCount;
@@ -73,6 +74,46 @@ class QueueThrottleTest {
     assertThat(refusedCount).isZero();
   }
 
+  /** A cold JVM, or a host that loses CPU time. Its queue reaches 0.7 s. */
+  @Test
+  void slowdownThatFitsTheTimeoutCausesNoRefusal() {
+    run(10_000, 60, CAPACITY);
+    run(3500, 60, 50);
+    assertThat(refusedCount).isZero();
+    run(2000, 60, CAPACITY);
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void slowdownRefusesOnlyWhatExceedsTheLongestQueue() {
+    run(10_000, 60, CAPACITY);
+    run(4000, 60, 40);
+    assertThat(refusedCount).isBetween(1, 4000 * (60 - 40) - 700 * 40);
+  }
+
+  @Test
+  void lastingSlowdownShortensTheQueue() {
+    run(10_000, 60, CAPACITY);
+    run(7000, 60, 40);
+    run(2000, 60, 40);
+    assertThat(delays).hasSize(2000 * 40).allMatch(nanos -> nanos < 60 * MILLISECOND);
+  }
+
+  @Test
+  void refusalsByTheInFlightLimitStartAnOverload() {
+    maxInFlightCount = 200 * CAPACITY;
+    run(1500, 2 * CAPACITY, CAPACITY);
+    run(2000, 2 * CAPACITY, CAPACITY);
+    assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 60 * MILLISECOND);
+  }
+
+  @Test
+  void queueStaysShortAtASmallExcess() {
+    run(4000, 3 * CAPACITY, CAPACITY);
+    run(10_000, CAPACITY * 105 / 100, CAPACITY);
+    assertThat(delays).hasSize(10_000 * CAPACITY).allMatch(nanos -> nanos < 80 * MILLISECOND);
+  }
+
   /** A virtual machine on a busy host, which is below its capacity on average. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -82,7 +123,7 @@ class QueueThrottleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 40})
+  @ValueSource(ints = {0, 40, 120})
   void jitterDoesNotProlongAnOverload(int addedDelayMillis) {
     run(5000, 300, CAPACITY);
     networkDelayNanos = addedDelayMillis * MILLISECOND;
@@ -126,6 +167,9 @@ class QueueThrottleTest {
         Connection.CHECK_INTERVAL_MILLIS * MILLISECOND * Math.max(probeCount - 1, 0);
     for (int index = 0; index < count; index++) {
       if (throttle.refusesCall(backlogNanos, nowNanos + 2000 * MILLISECOND)) {
+        refusedCount++;
+      } else if (socket.size() >= maxInFlightCount) {
+        throttle.countRefusal();
         refusedCount++;
       } else {
         throttle.countRequest();
