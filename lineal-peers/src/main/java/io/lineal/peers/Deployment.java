@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,13 +33,18 @@ public final class Deployment implements AutoCloseable {
 
   private final Path directory;
   private final ClusterConfig config;
+  private final boolean hasStandbys;
   private final WanProxy proxy;
   private final WanBridge bridge;
   private final Map<StorageNodeConfig, Process> processes = new ConcurrentHashMap<>();
   private final Map<Route, Address> routes = new ConcurrentHashMap<>();
 
-  /** {@code layout} states the sites, the ports, and one storage node per partition. */
-  Deployment(ClusterOptions layout) throws IOException {
+  /**
+   * {@code layout} states the sites, the ports, and one storage node per partition, plus one with
+   * {@code hasStandbys}.
+   */
+  Deployment(ClusterOptions layout, boolean hasStandbys) throws IOException {
+    this.hasStandbys = hasStandbys;
     directory = Files.createTempDirectory("lineal-peers-");
     config = LocalCluster.planConfig(layout, directory);
     proxy = WanProxy.start(config, directory.resolve("wan.json"));
@@ -52,6 +58,15 @@ public final class Deployment implements AutoCloseable {
   /** Returns the servers of {@code partition}, indexed by site. */
   public List<StorageNodeConfig> getServers(int partition) {
     return config.sites().stream().map(site -> site.storageNodes().get(partition)).toList();
+  }
+
+  /** Returns the servers of {@code partition}, followed by its standby if the peer has any. */
+  public List<StorageNodeConfig> listCopies(int partition) {
+    List<StorageNodeConfig> copies = new ArrayList<>(getServers(partition));
+    if (hasStandbys) {
+      copies.add(config.getSite(partition).storageNodes().getLast());
+    }
+    return copies;
   }
 
   public StorageNodeConfig getPrimary(int partition) {

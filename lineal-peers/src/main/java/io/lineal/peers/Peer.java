@@ -18,6 +18,11 @@ public interface Peer extends AutoCloseable {
 
   int getPartitionCount();
 
+  /** Returns true if each primary has another replica at its own site. */
+  default boolean hasStandbys() {
+    return false;
+  }
+
   int getPartition(Key key);
 
   /** Starts the servers, and returns when every primary accepts writes. */

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -82,7 +81,7 @@ final class PeerConnection implements Connection {
     Stream.concat(localServers.stream(), primaries.stream())
         .distinct()
         .forEach(ServerClient::close);
-    eventLoop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    EventLoops.stopEventLoop(eventLoop);
   }
 
   private ServerClient selectServer(List<ServerClient> servers, Key key) {

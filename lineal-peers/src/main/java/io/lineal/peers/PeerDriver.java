@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 
 /** Presents a running peer to the benchmark. */
 record PeerDriver(Peer peer, Deployment deployment) implements Driver {
+  /** The adapters cost more CPU for a request than the Java client. */
+  private static final double RATE_PER_THREAD = 60_000;
+
   private record Replica(Peer peer, StorageNodeConfig server, int partition)
       implements ReplicaScanner {
     @Override
@@ -69,6 +72,11 @@ record PeerDriver(Peer peer, Deployment deployment) implements Driver {
   }
 
   @Override
+  public double getRatePerThread() {
+    return RATE_PER_THREAD;
+  }
+
+  @Override
   public Connection connect(int site) {
     return connectGroup(site, 1).getFirst();
   }
@@ -81,7 +89,7 @@ record PeerDriver(Peer peer, Deployment deployment) implements Driver {
 
   @Override
   public List<ReplicaScanner> getReplicas(int partition) {
-    return deployment.getServers(partition).stream()
+    return deployment.listCopies(partition).stream()
         .<ReplicaScanner>map(server -> new Replica(peer, server, partition))
         .toList();
   }
@@ -89,7 +97,7 @@ record PeerDriver(Peer peer, Deployment deployment) implements Driver {
   @Override
   public boolean isConverged() {
     return IntStream.range(0, getPartitionCount())
-        .mapToObj(deployment::getServers)
+        .mapToObj(deployment::listCopies)
         .allMatch(
             servers -> servers.stream().map(peer::fetchReplicationOffset).distinct().count() == 1);
   }

@@ -9,11 +9,15 @@ import io.lineal.bench.workload.Workload;
 import io.lineal.cli.Lineal;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.peers.mongodb.MongoPeer;
-import io.lineal.peers.valkey.ValkeyPeer;
+import io.lineal.peers.resp.KvrocksServer;
+import io.lineal.peers.resp.RecordLayout;
+import io.lineal.peers.resp.RespPeer;
+import io.lineal.peers.resp.ValkeyServer;
 import io.lineal.tools.WorkloadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -32,18 +36,32 @@ import picocli.CommandLine.Spec;
     description = {
       "Starts another store at the workload's sites, runs the benchmark of 'lineal bench' on it,"
           + " and removes it.",
-      "valkey-server or mongod must be in PATH. The exit code is 1 if a limit or a check fails."
+      "valkey-server, kvrocks or mongod must be in PATH. The exit code is 1 if a limit or a check fails."
     })
 public final class PeersCommand implements Callable<Integer> {
   enum Store {
     VALKEY,
+    KVROCKS,
     MONGODB
   }
 
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "STORE", description = "valkey or mongodb.")
+  @Parameters(index = "0", paramLabel = "STORE", description = "valkey, kvrocks or mongodb.")
   private Store store;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "ARGUMENT",
+      description = "After '--': further arguments of every Valkey or Kvrocks server.")
+  private List<String> serverArguments = new ArrayList<>();
+
+  @Option(
+      names = "--layout",
+      paramLabel = "LAYOUT",
+      defaultValue = "string",
+      description = "How Valkey and Kvrocks store a record: string or hash. Default: string.")
+  private RecordLayout recordLayout;
 
   @Option(
       names = "--rate",
@@ -82,14 +100,24 @@ public final class PeersCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--rate is %s; expected 1 or more".formatted(rates));
     }
+    if (store == Store.MONGODB && !serverArguments.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(), "mongodb takes no server arguments, but got " + serverArguments);
+    }
     Workload workload = workloadOptions.readWorkload();
-    Peer peer = store == Store.VALKEY ? new ValkeyPeer(workload) : new MongoPeer();
+    Peer peer =
+        switch (store) {
+          case VALKEY -> new RespPeer(workload, new ValkeyServer(), recordLayout, serverArguments);
+          case KVROCKS ->
+              new RespPeer(workload, new KvrocksServer(), recordLayout, serverArguments);
+          case MONGODB -> new MongoPeer();
+        };
     ClusterOptions layout =
         ClusterOptions.forTemporaryDirectory()
             .withSiteCount(workload.getSiteCount())
-            .withStorageNodeCount(peer.getPartitionCount())
+            .withStorageNodeCount(peer.getPartitionCount() + (peer.hasStandbys() ? 1 : 0))
             .withBasePort(basePort);
-    try (Deployment deployment = new Deployment(layout);
+    try (Deployment deployment = new Deployment(layout, peer.hasStandbys());
         Driver driver = new PeerDriver(peer, deployment)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(deployment)));
       peer.startServers(deployment);

@@ -9,8 +9,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.io.IOException;
@@ -19,7 +23,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Connects programs that do not speak SOCKS to the WAN proxy, through plain loopback ports. */
 final class WanBridge implements AutoCloseable {
-  private final EventLoop eventLoop = EventLoops.createEventLoop();
+  private static final int THREAD_COUNT = 4;
+
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(THREAD_COUNT, EpollIoHandler.newFactory());
+  private final ChannelGroup listeners = new DefaultChannelGroup(eventLoops.next());
   private final ClusterConfig config;
 
   interface SiteResolver {
@@ -35,7 +43,7 @@ final class WanBridge implements AutoCloseable {
   Address openRoute(SiteResolver resolver, StorageNodeConfig server) {
     Channel listener =
         new ServerBootstrap()
-            .group(eventLoop)
+            .group(eventLoops)
             .channel(EpollServerSocketChannel.class)
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
@@ -49,19 +57,23 @@ final class WanBridge implements AutoCloseable {
             .bind(server.host(), 0)
             .syncUninterruptibly()
             .channel();
+    listeners.add(listener);
     return new Address(server.host(), ((InetSocketAddress) listener.localAddress()).getPort());
   }
 
   @Override
   public void close() {
-    eventLoop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    if (!listeners.isEmpty()) {
+      listeners.close().awaitUninterruptibly();
+    }
+    eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   private void relayClient(Channel client, int site, StorageNodeConfig server) {
     String siteName = config.getSite(site).name();
     InetSocketAddress proxy = config.wanProxy().orElseThrow().toSocketAddress();
     var _ =
-        EventLoops.createBootstrap(eventLoop)
+        EventLoops.createBootstrap(client.eventLoop())
             .handler(
                 new ChannelInitializer<>() {
                   @Override

@@ -21,7 +21,7 @@ class DeploymentTest {
 
   @Test
   void delaysARouteBetweenSitesByTheirRoundTrip() throws IOException {
-    try (Deployment deployment = new Deployment(LAYOUT)) {
+    try (Deployment deployment = new Deployment(LAYOUT, /* hasStandbys= */ false)) {
       StorageNodeConfig server = deployment.getPrimary(0);
       Address route = deployment.getRoute(1, server);
       try (ServerSocket listener = openListener(server.nativePort());
@@ -41,7 +41,7 @@ class DeploymentTest {
 
   @Test
   void reportsTheOutputOfAServerThatExits() throws IOException {
-    try (Deployment deployment = new Deployment(LAYOUT)) {
+    try (Deployment deployment = new Deployment(LAYOUT, /* hasStandbys= */ false)) {
       ProcessBuilder command = new ProcessBuilder("echo", "unknown option");
       assertThatThrownBy(() -> deployment.startServer(deployment.getPrimary(0), command))
           .hasMessageContaining("us-west-storage-1 did not start")

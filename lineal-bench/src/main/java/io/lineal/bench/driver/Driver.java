@@ -57,6 +57,11 @@ public interface Driver extends AutoCloseable {
     return false;
   }
 
+  /** Returns the pipelined operations per second for which a site gets one generator thread. */
+  default double getRatePerThread() {
+    return 180_000;
+  }
+
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
 

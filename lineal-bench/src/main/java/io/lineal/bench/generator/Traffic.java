@@ -23,9 +23,6 @@ import java.util.stream.IntStream;
 
 /** The generator threads of all sites for one run. One thread controls it. */
 public final class Traffic implements AutoCloseable {
-  /** The operations per second for which a site gets one thread. */
-  private static final double RATE_PER_THREAD = 180_000;
-
   /**
    * The operations per second for which a site gets one thread without pipelining, where each
    * request has system calls of its own.
@@ -115,7 +112,9 @@ public final class Traffic implements AutoCloseable {
   private List<RequestStream> connectWorkers(int exclusiveConnectionCount) {
     int[] threadCounts =
         computeThreadCounts(
-            exclusiveConnectionCount == 0 ? RATE_PER_THREAD : UNPIPELINED_RATE_PER_THREAD);
+            exclusiveConnectionCount == 0
+                ? driver.getRatePerThread()
+                : UNPIPELINED_RATE_PER_THREAD);
     int totalThreadCount = IntStream.of(threadCounts).sum();
     List<RequestStream> streams = new ArrayList<>();
     ShareSelection selection = new ShareSelection(driver.getShare());

@@ -1,4 +1,4 @@
-package io.lineal.peers.valkey;
+package io.lineal.peers.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -13,6 +13,7 @@ import io.lineal.peers.Deployment;
 import io.lineal.peers.EventLoops;
 import io.lineal.peers.Peer;
 import io.lineal.peers.ServerClient;
+import io.lineal.peers.resp.RespServer.Role;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.netty.channel.EventLoop;
@@ -20,39 +21,43 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Valkey, sharded by the application: every site has a primary for the users who first lived there,
- * and an asynchronous replica of each other site's primary.
+ * Valkey or Kvrocks, sharded by the application: every site has a primary for the users who first
+ * lived there, a standby of it, and an asynchronous replica of each other site's primary.
  */
-public final class ValkeyPeer implements Peer {
+public final class RespPeer implements Peer {
   private static final int SCAN_PAGE_KEY_COUNT = 1000;
-
-  /** The reasons are in docs/peers.md. */
-  private static final List<String> SETTINGS =
-      List.of(
-          "--appendonly", "yes",
-          "--save", "",
-          "--auto-aof-rewrite-percentage", "0",
-          "--hash-max-listpack-value", "1024",
-          "--latency-tracking", "no",
-          "--repl-diskless-sync-delay", "0");
+  private static final int WRITE_CONNECTION_COUNT = 8;
 
   private final EventLoop adminLoop = EventLoops.createEventLoop();
   private final Workload workload;
+  private final RespServer program;
+  private final RecordLayout layout;
+  private final List<String> extraArguments;
   private final KeySpace keySpace;
   private final UserHomes firstHomes;
   private byte[] scriptDigest = Bytes.EMPTY;
 
-  public ValkeyPeer(Workload workload) {
+  /** {@code extraArguments} end the command line of every server. */
+  public RespPeer(
+      Workload workload, RespServer program, RecordLayout layout, List<String> extraArguments) {
     this.workload = workload;
+    this.program = program;
+    this.layout = layout;
+    this.extraArguments = extraArguments;
     keySpace = new KeySpace(workload.record());
     firstHomes = new UserHomes(workload);
+  }
+
+  @Override
+  public boolean hasStandbys() {
+    return true;
   }
 
   @Override
@@ -72,13 +77,14 @@ public final class ValkeyPeer implements Peer {
   public void startServers(Deployment deployment) throws IOException, InterruptedException {
     for (int partition = 0; partition < getPartitionCount(); partition++) {
       StorageNodeConfig primary = deployment.getPrimary(partition);
-      deployment.startServer(primary, createCommand(primary, "--appendfsync", "always"));
-      scriptDigest = (byte[]) runCommand(primary, "SCRIPT", "LOAD", readScript());
-      for (StorageNodeConfig replica : deployment.getServers(partition)) {
-        if (replica.site() != primary.site()) {
-          deployment.startServer(replica, createCommand(replica, "--appendfsync", "everysec"));
+      deployment.startServer(primary, createCommand(primary, Role.PRIMARY));
+      scriptDigest = (byte[]) runCommand(primary, "SCRIPT", "LOAD", createScript());
+      for (StorageNodeConfig replica : deployment.listCopies(partition)) {
+        if (!replica.equals(primary)) {
+          Role role = replica.site() == primary.site() ? Role.STANDBY : Role.REMOTE_REPLICA;
+          deployment.startServer(replica, createCommand(replica, role));
           Address route = deployment.getRoute(replica.site(), primary);
-          runCommand(replica, "REPLICAOF", route.host(), route.port());
+          runCommand(replica, "SLAVEOF", route.host(), route.port());
         }
       }
     }
@@ -86,7 +92,17 @@ public final class ValkeyPeer implements Peer {
 
   @Override
   public ServerClient connect(Address address, int partition, EventLoop eventLoop) {
-    return new ValkeyClient(new RespConnection(address, eventLoop), scriptDigest, partition);
+    List<byte[]> waitCommand =
+        Stream.concat(program.getWaitCommand().stream(), Stream.of(REQUEST_TIMEOUT.toMillis()))
+            .map(Resp::encodeText)
+            .toList();
+    return new RespClient(
+        openConnections(address, eventLoop, program.getReadConnectionCount()),
+        new WriteBatcher(
+            openConnections(address, eventLoop, WRITE_CONNECTION_COUNT), waitCommand, eventLoop),
+        layout,
+        scriptDigest,
+        partition);
   }
 
   /** Returns -1 for a replica that is not connected to its primary. */
@@ -104,34 +120,47 @@ public final class ValkeyPeer implements Peer {
   @Override
   public void scanRecords(
       StorageNodeConfig server, int partition, Consumer<VersionedRecord> consumer) {
-    try (ServerClient client = connect(server.getNativeAddress(), partition, adminLoop)) {
+    EventLoop eventLoop = EventLoops.createEventLoop();
+    try (ServerClient client = connect(server.getNativeAddress(), partition, eventLoop)) {
       String cursor = "0";
       do {
         List<?> page = (List<?>) runCommand(server, "SCAN", cursor, "COUNT", SCAN_PAGE_KEY_COUNT);
         cursor = new String((byte[]) page.get(0), UTF_8);
         List<Key> keys =
             ((List<?>) page.get(1)).stream().map(key -> Key.wrap((byte[]) key)).toList();
-        awaitReply(() -> client.readRecords(keys)).forEach(consumer);
+        awaitReply(eventLoop, () -> client.readRecords(keys)).forEach(consumer);
       } while (!cursor.equals("0"));
+    } finally {
+      EventLoops.stopEventLoop(eventLoop);
     }
   }
 
   @Override
   public void close() {
-    adminLoop.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    EventLoops.stopEventLoop(adminLoop);
   }
 
-  private static ProcessBuilder createCommand(StorageNodeConfig server, String... settings) {
-    List<String> command = new ArrayList<>();
-    command.addAll(List.of("valkey-server", "--bind", server.host()));
-    command.addAll(List.of("--port", Integer.toString(server.nativePort())));
-    command.addAll(SETTINGS);
-    command.addAll(List.of(settings));
+  private static List<RespConnection> openConnections(
+      Address address, EventLoop eventLoop, int count) {
+    return Stream.generate(() -> new RespConnection(address, eventLoop)).limit(count).toList();
+  }
+
+  private ProcessBuilder createCommand(StorageNodeConfig server, Role role) {
+    List<String> command = new ArrayList<>(program.createCommand(role));
+    command.addAll(
+        List.of("--bind", server.host(), "--port", Integer.toString(server.nativePort())));
+    command.addAll(extraArguments);
     return new ProcessBuilder(command);
   }
 
-  private static String readScript() throws IOException {
-    try (InputStream script = requireNonNull(ValkeyPeer.class.getResourceAsStream("write.lua"))) {
+  private String createScript() throws IOException {
+    return "local USE_SETRANGE = %s%n".formatted(program.hasPartialWrites())
+        + readScript(layout.name().toLowerCase(Locale.ROOT) + ".lua")
+        + readScript("write.lua");
+  }
+
+  private static String readScript(String name) throws IOException {
+    try (InputStream script = requireNonNull(RespPeer.class.getResourceAsStream(name))) {
       return new String(script.readAllBytes(), UTF_8);
     }
   }
@@ -139,13 +168,14 @@ public final class ValkeyPeer implements Peer {
   private Object runCommand(StorageNodeConfig server, Object... arguments) {
     try (RespConnection connection = new RespConnection(server.getNativeAddress(), adminLoop)) {
       return awaitReply(
+          adminLoop,
           () -> connection.sendCommand(Stream.of(arguments).map(Resp::encodeText).toList()));
     }
   }
 
-  private <T> T awaitReply(Supplier<CompletableFuture<T>> request) {
+  private static <T> T awaitReply(EventLoop eventLoop, Supplier<CompletableFuture<T>> request) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(Supplier::get, adminLoop)
+        .thenComposeAsync(Supplier::get, eventLoop)
         .join();
   }
 }

@@ -1,4 +1,4 @@
-package io.lineal.peers.valkey;
+package io.lineal.peers.resp;
 
 import io.lineal.config.Address;
 import io.lineal.peers.EventLoops;

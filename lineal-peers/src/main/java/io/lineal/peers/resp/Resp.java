@@ -1,4 +1,4 @@
-package io.lineal.peers.valkey;
+package io.lineal.peers.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of RESP2 that the adapter uses. A reply is a {@code byte[]}, a {@code Long}, a {@code
- * List} of replies, or an {@link ErrorReply}. It allocates only the values, so that the generator
- * can saturate a server.
+ * List} of replies, {@link #NIL}, or an {@link ErrorReply}. It allocates only the values, so that
+ * the generator can saturate a server.
  */
 final class Resp {
+  static final Object NIL = new Object();
+
   private static final int CRLF = '\r' << 8 | '\n';
   private static final int CRLF_BYTES = 2;
 
@@ -58,10 +60,18 @@ final class Resp {
       case '+' -> readBytes(input, length);
       case '-' -> new ErrorReply(new String(readBytes(input, length), UTF_8));
       case ':' -> readNumber(input, length);
-      case '$' -> readBulk(input, (int) readNumber(input, length));
+      case '$' ->
+          input.getByte(input.readerIndex()) == '-'
+              ? skipNil(input, length)
+              : readBulk(input, (int) readNumber(input, length));
       case '*' -> readArray(input, (int) readNumber(input, length));
       default -> throw new DecoderException("unexpected RESP type " + type);
     };
+  }
+
+  private static Object skipNil(ByteBuf input, int length) {
+    input.skipBytes(length + CRLF_BYTES);
+    return NIL;
   }
 
   private static byte @Nullable [] readBulk(ByteBuf input, int length) {
@@ -80,7 +90,7 @@ final class Resp {
     return elements;
   }
 
-  /** No command of the adapter returns a negative number or a null. */
+  /** No command of the adapter returns a negative number or a null array. */
   private static long readNumber(ByteBuf input, int digitCount) {
     long number = 0;
     for (int index = 0; index < digitCount; index++) {

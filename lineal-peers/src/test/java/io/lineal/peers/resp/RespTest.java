@@ -1,4 +1,4 @@
-package io.lineal.peers.valkey;
+package io.lineal.peers.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,8 +35,14 @@ class RespTest {
   }
 
   @Example
-  void refusesANullReply() {
-    assertThatThrownBy(() -> Resp.readReply(Unpooled.copiedBuffer("$-1\r\n", UTF_8)))
+  void readsNilStrings() {
+    ByteBuf input = Unpooled.copiedBuffer("*2\r\n$-1\r\n:1\r\n", UTF_8);
+    assertThat(Resp.readReply(input)).isEqualTo(List.of(Resp.NIL, 1L));
+  }
+
+  @Example
+  void refusesANullArray() {
+    assertThatThrownBy(() -> Resp.readReply(Unpooled.copiedBuffer("*-1\r\n", UTF_8)))
         .isInstanceOf(DecoderException.class);
   }
 }

@@ -1,2 +1,0 @@
-/** The Valkey adapter. */
-package io.lineal.peers.valkey;
