@@ -74,5 +74,21 @@ An insert's median depends on how many of the 25 keys have another insert site, 
 Importing 50,000 rows took 6.3 s, and 9.9 s with `--alias-column`. `get` took 1.7 s by key and 1.5 s by alias, mostly the JVM's start.
 
 A lookup sends exactly two reads. With 512 in flight from one Java client, though, four pairs of runs gave 113, 294, 302 and 258 thousand reads a second by key, and 47, 103, 83 and 122 by alias: **2.1 to 3.6 times fewer**, against a goal of 2.2.
-After a lookup had stopped decoding the entry's claims, a second run, on 3 cores of the busy machine, gave 2.3, 2.6, 2.6 and 3.0 times fewer. So that goal holds for the count of reads, and not for one client's throughput.
-I have no profile that shows why. On an idle machine, one import of 100,000 rows took 3.6 s, and one with `--alias-column` 6.0 s.
+After a lookup had stopped decoding the entry's claims, a second run, on 3 cores of the busy machine, gave 2.3, 2.6, 2.6 and 3.0 times fewer. On an idle machine, one import of 100,000 rows took 3.6 s, and one with `--alias-column` 6.0 s.
+
+## The cost of a lookup in the client
+
+The limit is the client's I/O thread. By key, the caller's thread prepares a read, and the I/O thread sends and completes it. By alias, the I/O thread also prepares the second read,
+and ran five dependent futures that the caller's thread had created, so each compare-and-set missed the CPU's cache. It also decoded the record's list into strings.
+
+`AliasLookup` is now one future that is the callback of two borrowed reads, and `Aliases.listsAlias` compares bytes. The two were not timed apart.
+The loop above, with 25 records of 200 bytes; two starts of each client, alternately, and the last three rounds of 1.5 s of each. The machine's load average was 180.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU of the I/O thread by key, us | 0.8 to 1.3 | 0.8 to 1.6 |
+| The same by alias | 2.9 to 3.6 | 1.9 to 2.5 |
+| CPU of the caller by alias | 1.1 to 1.6 | 0.7 to 1.2 |
+| Reads by key for each read by alias, in equal times | 2.2, 2.5, 2.8, 3.1, 2.6, 2.7 | 1.8, 2.1, 2.2, 2.1, 2.3, 2.2 |
+
+The simulator had shared the chain of futures. It now composes the two functions that decide the result, and `AliasClusterTest` covers the callback.

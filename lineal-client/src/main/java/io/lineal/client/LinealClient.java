@@ -100,7 +100,7 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   @Override
   default CompletableFuture<Optional<VersionedRecord>> getByAliasAsync(
       String alias, ReadOptions options) {
-    AliasReader reader = this::getAsync;
+    AliasReader reader = this::getBorrowed;
     return reader.findRecord(alias, options, null);
   }
 

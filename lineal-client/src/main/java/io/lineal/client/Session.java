@@ -74,7 +74,7 @@ public final class Session implements RecordOperations {
   @Override
   public CompletableFuture<Optional<VersionedRecord>> getByAliasAsync(
       String alias, ReadOptions options) {
-    AliasReader reader = client::getAsync;
+    AliasReader reader = client::getBorrowed;
     return reader.findRecord(alias, options, this);
   }
 

@@ -21,7 +21,7 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.alias.AliasChange;
-import io.lineal.protocol.alias.AliasLookup;
+import io.lineal.protocol.alias.AliasEntry;
 import io.lineal.protocol.alias.Aliases;
 import io.lineal.protocol.alias.ReservedField;
 import java.time.Duration;
@@ -203,12 +203,20 @@ final class AliasWorkload {
                         outcome.status() == Status.OK
                             ? CompletableFuture.completedFuture(Map.entry(key, outcome))
                             : new CompletableFuture<>());
+    Key entryKey = Aliases.createEntryKey(alias);
     observe(
-        AliasLookup.findRecord(
-                alias,
-                read.apply(Aliases.createEntryKey(alias)),
-                read,
-                found -> found.getValue().record())
+        read.apply(entryKey)
+            .thenCompose(
+                entry -> {
+                  Key ownerKey = AliasEntry.findOwner(entry.getValue().record());
+                  return ownerKey == null
+                      ? CompletableFuture.completedFuture(null)
+                      : read.apply(ownerKey);
+                })
+            .thenApply(Optional::ofNullable)
+            .thenApply(
+                found ->
+                    found.filter(owner -> Aliases.listsAlias(owner.getValue().record(), entryKey)))
             .thenAccept(
                 found -> {
                   checker.checkLookup(alias, interval, found.map(Map.Entry::getKey), site);

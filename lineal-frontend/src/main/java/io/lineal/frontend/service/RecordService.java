@@ -89,7 +89,9 @@ public final class RecordService {
   /** Each of the two reads is checked and counted as by {@link #read}. */
   public CompletableFuture<Optional<VersionedRecord>> readByAlias(
       Caller caller, String alias, ReadOptions options, @Nullable Session session) {
-    AliasReader reader = (key, step, stepSession) -> read(caller, key, step, stepSession);
+    AliasReader reader =
+        (key, step, stepSession, callback) ->
+            callback.subscribeTo(0, read(caller, key, step, stepSession));
     return reader.findRecord(alias, options, session);
   }
 

@@ -49,7 +49,7 @@ public record AliasEntry(Key owner, long base, List<Claim> claims) {
   }
 
   /** Returns the owner of the entry that {@link #parse} returns, without decoding the claims. */
-  static @Nullable Key findOwner(byte[] record) {
+  public static @Nullable Key findOwner(byte[] record) {
     byte[] value = readValue(record);
     int keyOffset = findNumbersEnd(value) + 1;
     return keyOffset < value.length ? Key.copyOf(value, keyOffset, value.length - keyOffset) : null;

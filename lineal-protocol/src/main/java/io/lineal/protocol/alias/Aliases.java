@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
@@ -94,6 +95,30 @@ public final class Aliases {
   public static List<String> listAliases(byte[] record) {
     List<String> lines = readLines(record);
     return lines.isEmpty() ? lines : lines.subList(1, lines.size());
+  }
+
+  /** Returns true if {@code record} lists the alias of {@code entryKey}. It decodes no text. */
+  public static boolean listsAlias(byte[] record, Key entryKey) {
+    FieldCursor list =
+        RecordFormat.isPresent(record, 0)
+            ? ReservedField.ALIASES.findField(record, RecordFormat.HEADER_BYTES)
+            : null;
+    if (list == null) {
+      return false;
+    }
+    byte[] key = entryKey.getBytes();
+    int aliasLength = key.length - ENTRY_PREFIX_BYTES.length;
+    int listEnd = list.getValueOffset() + list.getValueLength();
+    // The revision precedes the aliases, so each follows a line feed.
+    for (int start = list.getValueOffset() + 1; start + aliasLength <= listEnd; start++) {
+      int end = start + aliasLength;
+      if (record[start - 1] == '\n'
+          && (end == listEnd || record[end] == '\n')
+          && Arrays.equals(record, start, end, key, ENTRY_PREFIX_BYTES.length, key.length)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

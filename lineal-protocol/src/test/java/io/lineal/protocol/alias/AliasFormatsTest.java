@@ -72,6 +72,22 @@ class AliasFormatsTest {
   }
 
   @Property(seed = "1", tries = 300)
+  void findsOnlyWholeAliases(
+      @ForAll("aliases") List<String> aliases,
+      @ForAll("aliases") List<String> otherAliases,
+      @ForAll("names") List<String> names) {
+    byte[] fields = Aliases.setList(createFields(names), 11, aliases).build();
+    byte[] record = RecordFormat.createPresent(fields, 0);
+
+    for (List<String> candidates : List.of(aliases, otherAliases, List.of("1", "11", "value"))) {
+      for (String alias : candidates) {
+        assertThat(Aliases.listsAlias(record, Aliases.createEntryKey(alias)))
+            .isEqualTo(aliases.contains(alias));
+      }
+    }
+  }
+
+  @Property(seed = "1", tries = 300)
   void entryKeepsAnyKey(
       @ForAll @Size(min = 1, max = 20) byte[] key,
       @ForAll long base,
