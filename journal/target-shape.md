@@ -122,7 +122,7 @@ Hosts stole 8% from the median storage machine, and the bare exchange took 4.3 a
 | Checks | No wrong answer, and a clean audit after 60 million commits |
 
 **It found a new fault.** From 25 to 67 s after the heal, 80,760 writes were refused with `QUEUE_FULL`, which is half of the returning site's rate. No queue disk then held more than 16 GB, and `queue.max_size` was 28 GiB.
-I suspect that the replay filled some partitions' shares of the log before a checkpoint could trim them. It is not examined, and has no test.
+I suspect that the replay filled some partitions' shares of the log before a checkpoint could trim them. The probable cause was another: [bug 995](bugs/995-catch-up-refuses-local-writes.md).
 
 ## What stands in the way
 

@@ -275,6 +275,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [852](852-start-with-clock-ahead-forgets-keys.md) | A replica that started with its clock ahead forgot its idempotency keys | fixed |
 | [890](890-master-key-change-not-audited.md) | A change of a node's master keys was not in its audit log | fixed |
 | [891](891-alias-entries-counted-as-records.md) | The audit log counted the entries of aliases as records | fixed |
+| [995](995-catch-up-refuses-local-writes.md) | A catch-up made its site refuse writes | fixed |
 
 ## Leads
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Delays, drops and reorders messages between nodes, and never duplicates one. */
 final class SimulatedNetwork {
@@ -26,6 +27,7 @@ final class SimulatedNetwork {
   private final long[][] siteLatencies;
   private final int[] siteResetCounts;
   private final Map<Integer, SharedLink> linksByTargetSite = new HashMap<>();
+  private final Map<Integer, SharedLink> streamLinksByTargetSite = new HashMap<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private long forwardIntervalNanos;
   private BiFunction<Node, byte[], byte[]> alteration = (_, message) -> message;
@@ -69,7 +71,7 @@ final class SimulatedNetwork {
     if (environment.drawFault(rates.messageLoss())) {
       return;
     }
-    SharedLink link = source.site == target.site ? null : linksByTargetSite.get(target.site);
+    SharedLink link = source.site == target.site ? null : findLink(target.site, lane);
     long queueNanos = link == null ? 0 : link.enqueueMessage(message.length);
     long nanos = environment.loop.getNanos();
     long arrivalNanos =
@@ -95,6 +97,13 @@ final class SimulatedNetwork {
         arrivalNanos - nanos, () -> deliverMessage(source, target, resetCount, message));
   }
 
+  private @Nullable SharedLink findLink(int targetSite, Transport.Lane lane) {
+    SharedLink link = linksByTargetSite.get(targetSite);
+    return lane == Transport.Lane.STREAM
+        ? streamLinksByTargetSite.getOrDefault(targetSite, link)
+        : link;
+  }
+
   /** O1: a connection that delays messages also reports a full send queue. */
   boolean hasCapacity() {
     return !environment.drawFault(rates.messageDelay());
@@ -105,6 +114,11 @@ final class SimulatedNetwork {
     SharedLink link = new SharedLink(environment.loop, bytesPerSecond);
     linksByTargetSite.put(site, link);
     return link;
+  }
+
+  /** Like {@link #limitBandwidth}, for the mutations only. Statuses do not wait behind them. */
+  void limitStreamBandwidth(int site, long bytesPerSecond) {
+    streamLinksByTargetSite.put(site, new SharedLink(environment.loop, bytesPerSecond));
   }
 
   /**

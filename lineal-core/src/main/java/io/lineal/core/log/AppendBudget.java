@@ -26,6 +26,7 @@ final class AppendBudget {
 
   private long pendingImportBytes;
   private long pendingWriteBytes;
+  private long appliedImportBytes;
 
   AppendBudget(long maxCopyBytes) {
     this.maxCopyBytes = maxCopyBytes;
@@ -78,6 +79,10 @@ final class AppendBudget {
     return addedBytes;
   }
 
+  long getAppliedImportBytes() {
+    return appliedImportBytes;
+  }
+
   /**
    * O3: limits {@link #getAddedBytes} to {@code allowedBytes}. Writes and imports get half of the
    * remainder each, so that neither starves. The credit of record copies grows by only half of the
@@ -114,5 +119,6 @@ final class AppendBudget {
     liveLimit.recordEntry(importBytes, pendingImportBytes, waitNanos);
     catchUpLimit.recordEntry(importBytes, pendingImportBytes, waitNanos);
     pendingImportBytes -= importBytes;
+    appliedImportBytes += importBytes;
   }
 }

@@ -251,6 +251,11 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   @Override
+  public long getAppliedImportBytes() {
+    return budget.getAppliedImportBytes();
+  }
+
+  @Override
   public int getEntryOverheadBytes() {
     return encoder.getOverheadBytes();
   }

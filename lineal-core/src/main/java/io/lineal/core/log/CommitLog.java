@@ -66,6 +66,9 @@ public interface CommitLog {
   /** Sets {@link io.lineal.core.format.LogEntry#exportedSequence} for the next entries. */
   void setExportedSequence(long sequence);
 
+  /** Returns the size of the imports and copies that this leader has added and applied. */
+  long getAppliedImportBytes();
+
   /** Returns the bytes that the queue stores with each entry, besides its changes. */
   int getEntryOverheadBytes();
 

@@ -8,18 +8,27 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * S4: limits a log's backlog, which is the part from the first mutation that no other site has, to
  * an equal share of the queue's space for each site. A backlog is trimmed only once another site
  * has imported it, so sites that had all filled their queues would wait for each other for ever.
+ *
+ * <p>Imports do not count, because the other sites need no space for them. Those of an earlier
+ * leader do, because the log does not record their size.
  */
 final class BacklogLimit {
   /** A site that lacks only the mutations of the last one or two of these is current. */
   private static final long MARK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The backlog is overestimated by at most this part of its limit. */
+  private static final int IMPORT_SAMPLE_DIVISOR = 64;
 
   /** The first entry with a mutation after {@code importedSequence}. */
   private record Start(long importedSequence, long position, long loggedBytes) {}
@@ -28,6 +37,11 @@ final class BacklogLimit {
   private final ReplicaRuntime runtime;
   private final PartitionLog.Writer log;
   private final CommitLog commitLog;
+
+  /** Samples of {@link CommitLog#getAppliedImportBytes}, by the logged bytes at that time. */
+  private final NavigableMap<Long, Long> importSamples = new TreeMap<>();
+
+  private long sampledImportBytes;
   private @Nullable Start start;
   private long limitBytes = Long.MAX_VALUE;
   private long olderMarkSequence;
@@ -50,8 +64,33 @@ final class BacklogLimit {
     return start != null
         && replica.state().getProgress().loggedBytes()
                 - start.loggedBytes()
+                - countImportBytesSince(start.loggedBytes())
                 + (replica.state().getPosition() - start.position()) * headerBytes
             >= limitBytes;
+  }
+
+  /** Returns true if one other site has all but the latest mutations of this one. */
+  boolean isExportCurrent(long importedSequence) {
+    return importedSequence >= olderMarkSequence;
+  }
+
+  /** Returns a lower bound. */
+  private long countImportBytesSince(long loggedBytes) {
+    Map.Entry<Long, Long> sample = importSamples.ceilingEntry(loggedBytes);
+    return sample == null ? 0 : commitLog.getAppliedImportBytes() - sample.getValue();
+  }
+
+  private void sampleImports(long storedBytes) {
+    long loggedBytes = replica.state().getProgress().loggedBytes();
+    long importBytes = commitLog.getAppliedImportBytes();
+    if (importBytes == sampledImportBytes) {
+      importSamples.pollLastEntry(); // The new sample is valid for more starts.
+    } else if (importBytes - sampledImportBytes < limitBytes / IMPORT_SAMPLE_DIVISOR) {
+      return;
+    }
+    sampledImportBytes = importBytes;
+    importSamples.put(loggedBytes, importBytes);
+    importSamples.headMap(loggedBytes - storedBytes).clear();
   }
 
   /**
@@ -62,12 +101,13 @@ final class BacklogLimit {
    */
   void tick(long importedSequence, int siteCount, long storedBytes) {
     limitBytes = computeLimitBytes(siteCount);
+    sampleImports(storedBytes);
     if (runtime.hasReached(markNanos + MARK_INTERVAL_NANOS)) {
       markNanos = runtime.getNanos();
       olderMarkSequence = newerMarkSequence;
       newerMarkSequence = replica.state().getProgress().cursor().get(runtime.getSite());
     }
-    if (importedSequence >= olderMarkSequence || storedBytes < limitBytes / 2) {
+    if (isExportCurrent(importedSequence) || storedBytes < limitBytes / 2) {
       if (start != null) {
         // Logs the exported sequence, so that a later leader does not count the same backlog.
         commitLog.addBarrier(() -> {});

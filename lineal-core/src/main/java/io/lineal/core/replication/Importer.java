@@ -137,8 +137,9 @@ final class Importer {
     int turnBytes = Math.min(commitLog.getCatchUpCapacityBytes(), QUANTUM_BYTES);
     boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(turnBytes);
     commitLog.appendCatchUpEntryIfFull();
+    boolean mayImportBacklogs = !trimmer.isCatchUpPaused();
     for (InboundStream stream : streams) {
-      imported |= !areStreamsPaused() && stream.importMutations(turnBytes);
+      imported |= mayImportBacklogs && !areStreamsPaused() && stream.importMutations(turnBytes);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {

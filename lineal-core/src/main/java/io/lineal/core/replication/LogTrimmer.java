@@ -52,6 +52,7 @@ final class LogTrimmer {
   private final Standbys standbys;
   private final List<RemoteSite> sites;
   private final BacklogLimit backlogLimit;
+  private final CatchUpLimiter catchUpLimiter;
   private final long recoveredExportedSequence;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, 0, new FeedRetention(0, 0, 0));
   private BiConsumer<Long, LogEntry> trimListener = (_, _) -> {};
@@ -96,6 +97,7 @@ final class LogTrimmer {
     this.standbys = standbys;
     this.sites = sites;
     this.backlogLimit = new BacklogLimit(replica, log, commitLog);
+    this.catchUpLimiter = new CatchUpLimiter(runtime);
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = runtime.getNanos();
@@ -127,6 +129,15 @@ final class LogTrimmer {
     return getLogBytes() >= runtime.settings().getLogLimits().maxBytes()
         || isSpaceLow()
         || backlogLimit.isReached(/* headerBytes= */ 0);
+  }
+
+  boolean isCatchUpPaused() {
+    return needsCatchUpPause() && catchUpLimiter.isPauseAllowed();
+  }
+
+  /** Low disk space is no reason, because its reserve is for imports (S4). */
+  private boolean needsCatchUpPause() {
+    return getLogBytes() > getNearlyFullBytes() && sites.stream().anyMatch(RemoteSite::isReachable);
   }
 
   private boolean isSpaceLow() {
@@ -166,6 +177,11 @@ final class LogTrimmer {
     commitLog.setExportedSequence(
         Math.min(importedSequence, commitLog.getAppended().get(runtime.getSite())));
     backlogLimit.tick(importedSequence, sites.size() + 1, computeStoredBytes());
+    catchUpLimiter.tick(
+        needsCatchUpPause(),
+        backlogLimit.isExportCurrent(importedSequence)
+            ? 0
+            : replica.state().getProgress().cursor().get(runtime.getSite()) - importedSequence);
     commitLog.setLogFull(
         computeStoredBytes() >= runtime.settings().getLogLimits().maxBytes()
             || isSpaceLow()
