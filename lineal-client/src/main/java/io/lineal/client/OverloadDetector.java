@@ -43,7 +43,8 @@ final class OverloadDetector {
   private int intervalCheckCount;
   private int calmIntervalCount;
   private long intervalSentCount;
-  private long peakAdmittedCount;
+  private long intervalReadCount;
+  private long peakServedCount;
   private int pongCount;
 
   /** The pongs that found the queue empty. */
@@ -59,7 +60,7 @@ final class OverloadDetector {
   void reset() {
     standingCheckCount = 0;
     calmIntervalCount = 0;
-    peakAdmittedCount = 0;
+    peakServedCount = 0;
     overloaded = false;
     targetExtensionNanos = 0;
   }
@@ -94,12 +95,12 @@ final class OverloadDetector {
    *
    * @param delayNanos the age of the oldest unanswered ping, beyond the shortest round trip
    * @param sentCount the requests that the connection has sent in all
-   * @param unreadCount those of them that no pong has confirmed
+   * @param readCount those of them that a pong has confirmed
    */
-  void check(long delayNanos, boolean isSilent, long sentCount, long unreadCount) {
+  void check(long delayNanos, boolean isSilent, long sentCount, long readCount) {
     if (overloaded) {
       if (++intervalCheckCount == INTERVAL_CHECK_COUNT) {
-        finishInterval(sentCount, isSilent);
+        finishInterval(sentCount, readCount, isSilent);
       }
     } else if (isSilent) {
       refusedCount.reset(); // Calls for a silent server wait for a failover.
@@ -107,16 +108,16 @@ final class OverloadDetector {
       double callsPerCheck = computeCallsPerCheck(sentCount, standingCheckCount + 1);
       usualCallsPerCheck += (callsPerCheck - usualCallsPerCheck) / USUAL_RATE_CHECK_COUNT;
       standingCheckCount = 0;
-      startInterval(sentCount);
+      startInterval(sentCount, readCount);
     } else {
       standingCheckCount++;
       boolean isSurge =
           computeCallsPerCheck(sentCount, standingCheckCount)
               > MIN_SURGE_FACTOR * usualCallsPerCheck;
       if (standingCheckCount >= (isSurge ? STANDING_CHECK_COUNT : SLOWDOWN_CHECK_COUNT)
-          && refusedCount.sum() * 2 > unreadCount) {
+          && refusedCount.sum() * 2 > sentCount - readCount) {
         overloaded = true;
-        startInterval(sentCount);
+        startInterval(sentCount, readCount);
       }
     }
   }
@@ -125,12 +126,13 @@ final class OverloadDetector {
     return (double) (sentCount - intervalSentCount + refusedCount.sum()) / checkCount;
   }
 
-  private void finishInterval(long sentCount, boolean isSilent) {
+  private void finishInterval(long sentCount, long readCount, boolean isSilent) {
     long admittedCount = sentCount - intervalSentCount;
     long refusalCount = refusedCount.sum();
-    peakAdmittedCount = Math.max(peakAdmittedCount * 31 / 32, admittedCount);
+    long servedCount = readCount - intervalReadCount;
+    peakServedCount = Math.max(peakServedCount * 31 / 32, servedCount);
     boolean hasCollapsed =
-        admittedCount < peakAdmittedCount / 2 && targetExtensionNanos == MAX_TARGET_EXTENSION_NANOS;
+        servedCount < peakServedCount / 2 && targetExtensionNanos == MAX_TARGET_EXTENSION_NANOS;
     boolean isCalm =
         (isSilent && pongCount == 0)
             || hasCollapsed
@@ -142,19 +144,20 @@ final class OverloadDetector {
     boolean mayLoseThroughput =
         idlePongCount * 8 > pongCount
             || refusalCount * 3 < admittedCount
-            || admittedCount < peakAdmittedCount * 3 / 4;
+            || servedCount < peakServedCount * 3 / 4;
     long stepNanos = mayLoseThroughput ? TARGET_STEP_NANOS : -TARGET_STEP_NANOS;
     targetExtensionNanos =
         Math.min(Math.max(targetExtensionNanos + stepNanos, 0), MAX_TARGET_EXTENSION_NANOS);
     if (calmIntervalCount == CALM_INTERVAL_COUNT) {
       reset();
     }
-    startInterval(sentCount);
+    startInterval(sentCount, readCount);
   }
 
-  private void startInterval(long sentCount) {
+  private void startInterval(long sentCount, long readCount) {
     intervalCheckCount = 0;
     intervalSentCount = sentCount;
+    intervalReadCount = readCount;
     refusedCount.reset();
     pongCount = 0;
     idlePongCount = 0;

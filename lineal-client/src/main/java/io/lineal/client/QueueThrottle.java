@@ -146,7 +146,7 @@ final class QueueThrottle {
       predictDelay();
     }
     long delayNanos = oldest == null ? 0 : nowNanos - oldest.sentNanos() - getBaseNanos();
-    detector.check(delayNanos, isSilent, sentCount, sentCount - readCount);
+    detector.check(delayNanos, isSilent, sentCount, readCount);
   }
 
   /** For any thread. */
