@@ -260,7 +260,6 @@ final class ClusterPlanner {
         defaults.appendInterval(),
         // With a dozen JVMs per core, a healthy leader can wait longer than the default for a CPU.
         machine.isSmall() ? Duration.ofSeconds(2) : defaults.suspicionTimeout(),
-        defaults.leaseDuration(),
         defaults.rebuildDelay(),
         roundDownToMebibytes(maxLogBytes / 2),
         roundDownToMebibytes(maxLogBytes),

@@ -34,7 +34,6 @@ public record Settings(
     long copyBytesPerSecond,
     Duration appendInterval,
     Duration suspicionTimeout,
-    Duration leaseDuration,
     Duration rebuildDelay,
     long retentionBytes,
     long maxLogBytes,
@@ -48,12 +47,10 @@ public record Settings(
   public static final String THREADS = "storage.threads";
   public static final String BATCH_INTERVAL = "storage.batch_interval";
   public static final String CACHE_SIZE = "storage.cache_size";
-  public static final String IMPORTS = "replication.imports";
   public static final String HISTORY_SIZE = "replication.history_size";
   public static final String COPY_BANDWIDTH = "replication.copy_bandwidth";
   public static final String APPEND_INTERVAL = "replication.append_interval";
   public static final String SUSPICION_TIMEOUT = "failover.suspicion_timeout";
-  public static final String LEASE = "failover.lease";
   public static final String REBUILD_DELAY = "failover.rebuild_delay";
   public static final String RETENTION_SIZE = "queue.retention_size";
   public static final String MAX_SIZE = "queue.max_size";
@@ -65,6 +62,9 @@ public record Settings(
   public static final String REQUIRED_READ_LEVEL = "reads.required_level";
   public static final String DEFAULT_SITES = "writes.default_sites";
   public static final String AUDIT_STREAM_SIZE = "audit.stream_size";
+
+  /** Are ignored. Earlier releases wrote them into every configuration file that they generated. */
+  private static final Set<String> OBSOLETE_KEYS = Set.of("replication.imports", "failover.lease");
 
   static final int MAX_THREADS = 256;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
@@ -89,7 +89,6 @@ public record Settings(
           64 * Units.MIB,
           Duration.ofMillis(8),
           Duration.ofMillis(300),
-          Duration.ofMillis(150),
           Duration.ofMinutes(1),
           3 * Units.GIB,
           6 * Units.GIB,
@@ -111,7 +110,6 @@ public record Settings(
     checkSize(AUDIT_STREAM_SIZE, auditStreamBytes);
     checkDuration(APPEND_INTERVAL, appendInterval, Duration.ZERO);
     checkDuration(SUSPICION_TIMEOUT, suspicionTimeout, Duration.ofMillis(100));
-    checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
     checkDuration(REBUILD_DELAY, rebuildDelay, Duration.ofSeconds(1), MAX_REBUILD_DELAY);
     checkDuration(FEED_RETENTION, feedRetention, Duration.ZERO, MAX_FEED_RETENTION);
     checkDuration(
@@ -129,11 +127,11 @@ public record Settings(
   /** Returns a copy in which {@code key} has the value that {@code text} denotes. */
   public Settings withValue(String key, String text) {
     Map<String, String> values = toMap();
-    if (values.replace(key.strip().toLowerCase(Locale.ROOT), text) == null) {
+    String normalizedKey = key.strip().toLowerCase(Locale.ROOT);
+    if (values.replace(normalizedKey, text) == null && !OBSOLETE_KEYS.contains(normalizedKey)) {
       throw new ConfigException(
           "unknown setting '%s'; expected one of %s".formatted(key, toMap().keySet()));
     }
-    checkImportMode(getValue(values, IMPORTS));
     return new Settings(
         Units.parseInteger(getValue(values, THREADS)),
         Units.parseDuration(getValue(values, BATCH_INTERVAL)),
@@ -142,7 +140,6 @@ public record Settings(
         Units.parseSize(getValue(values, COPY_BANDWIDTH)),
         Units.parseDuration(getValue(values, APPEND_INTERVAL)),
         Units.parseDuration(getValue(values, SUSPICION_TIMEOUT)),
-        Units.parseDuration(getValue(values, LEASE)),
         Units.parseDuration(getValue(values, REBUILD_DELAY)),
         Units.parseSize(getValue(values, RETENTION_SIZE)),
         Units.parseSize(getValue(values, MAX_SIZE)),
@@ -176,12 +173,10 @@ public record Settings(
     values.put(THREADS, Integer.toString(storageThreads));
     values.put(BATCH_INTERVAL, Units.formatDuration(batchInterval));
     values.put(CACHE_SIZE, Units.formatSize(cacheBytes));
-    values.put(IMPORTS, "value");
     values.put(HISTORY_SIZE, Units.formatSize(historyBytes));
     values.put(COPY_BANDWIDTH, Units.formatSize(copyBytesPerSecond));
     values.put(APPEND_INTERVAL, Units.formatDuration(appendInterval));
     values.put(SUSPICION_TIMEOUT, Units.formatDuration(suspicionTimeout));
-    values.put(LEASE, Units.formatDuration(leaseDuration));
     values.put(REBUILD_DELAY, Units.formatDuration(rebuildDelay));
     values.put(RETENTION_SIZE, Units.formatSize(retentionBytes));
     values.put(MAX_SIZE, Units.formatSize(maxLogBytes));
@@ -198,13 +193,6 @@ public record Settings(
 
   private static String getValue(Map<String, String> values, String key) {
     return Objects.requireNonNull(values.get(key));
-  }
-
-  /** Both values mean {@code value}: imports by reference could lose applied writes. */
-  private static void checkImportMode(String text) {
-    if (!Set.of("reference", "value").contains(text.strip().toLowerCase(Locale.ROOT))) {
-      throw new ConfigException("expected reference or value, but found '%s'".formatted(text));
-    }
   }
 
   private static void checkSize(String key, long bytes) {

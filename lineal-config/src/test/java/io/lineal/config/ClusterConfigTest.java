@@ -32,7 +32,7 @@ class ClusterConfigTest {
       cache_size = "1.5GB"
 
       [failover]
-      lease = "100 ms"
+      rebuild_delay = "100 s"
       """;
 
   private static final String VALID =
@@ -48,7 +48,7 @@ class ClusterConfigTest {
     assertThat(config.insecure()).isFalse();
     assertThat(config.wanProxy()).contains(new Address("127.0.0.1", 9000));
     assertThat(config.settings().cacheBytes()).isEqualTo(1536 * Units.MIB);
-    assertThat(config.settings().leaseDuration()).isEqualTo(Duration.ofMillis(100));
+    assertThat(config.settings().rebuildDelay()).isEqualTo(Duration.ofSeconds(100));
     assertThat(config.settings().appendInterval()).isEqualTo(Duration.ofMillis(8));
     assertThat(config.getStorageNodes()).map(StorageNodeConfig::id).containsExactly(0, 1, 2, 3);
     assertThat(config.getNode("EAST-1").dataDirectory()).isEqualTo(directory.resolve("east-1"));
@@ -155,13 +155,20 @@ class ClusterConfigTest {
   @Test
   void readsBackWhatItWrites() throws IOException {
     ClusterConfig config =
-        readText(VALID.replace("data_directory = \"", "data_directory = \"a \\\"b\\\\/"))
-            .withOverrides(Map.of("Replication.Imports", "REFERENCE"));
+        readText(VALID.replace("data_directory = \"", "data_directory = \"a \\\"b\\\\/"));
     Path file = directory.resolve("written.toml");
     config.write(file);
 
     assertThat(ClusterConfig.read(file)).isEqualTo(config);
-    assertThat(config.settings().toMap()).containsEntry(Settings.IMPORTS, "value");
+  }
+
+  @Test
+  void ignoresObsoleteKeys() throws IOException {
+    ClusterConfig config =
+        readText(VALID.replace("[failover]", "[failover]\nlease = \"100ms\""))
+            .withOverrides(Map.of("Replication.Imports", "REFERENCE"));
+
+    assertThat(config).isEqualTo(readText(VALID));
   }
 
   @Test
@@ -190,7 +197,7 @@ class ClusterConfigTest {
           :9000                 | :90000                |  3 | port must be from 1 to 65535
           cache_size            | cache                 |  6 | unknown setting 'storage.cache'
           1.5GB                 | 1,5GB                 |  6 | expected a size
-          "100 ms"              | 100                   |  9 | expected a duration
+          "100 s"               | 100                   |  9 | expected a duration
           native_port = 1010    | native_port = 1000    | 20 | already used by node west-0
           name = "west-1"       | name = "WEST-0"       | 20 | node name west-0 is already used
           name = "west-1"       | name = "../x"         | 21 | name '../x' must be

@@ -10,7 +10,6 @@ import java.nio.ByteOrder;
  *
  * @param origin with {@code sequence}, the mutation that produced {@code version}
  * @param hash of the whole {@link RecordFormat} encoding
- * @param tombstone false also if the sender is of 0.1.0, whose encoding ends before it
  */
 public record RecordDigest(long version, int origin, long sequence, long hash, boolean tombstone) {
   /** The digest of a key that never existed, or was purged. */
@@ -36,14 +35,10 @@ public record RecordDigest(long version, int origin, long sequence, long hash, b
   public static RecordDigest decode(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     return new RecordDigest(
-        input.getLong(),
-        input.get(),
-        input.getLong(),
-        input.getLong(),
-        input.hasRemaining() && input.get() != 0);
+        input.getLong(), input.get(), input.getLong(), input.getLong(), input.get() != 0);
   }
 
-  /** Returns true if both are digests of one record, whichever release sent them. */
+  /** Returns true if both are digests of one record. */
   public boolean matches(RecordDigest other) {
     return isSameMutation(other) && hash == other.hash;
   }

@@ -10,7 +10,6 @@ import io.lineal.client.Write;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
-import io.lineal.config.Settings;
 import io.lineal.tools.SiteClients;
 import java.io.IOException;
 import java.time.Duration;
@@ -78,7 +77,7 @@ class ImportDurabilityTest {
     writePasswordsAtWest("first");
     restartEastDuringCut("first");
 
-    restartCluster("reference");
+    restartWithImportsByReference();
     writePasswordsAtWest("second");
     restartEastDuringCut("second");
   }
@@ -92,11 +91,11 @@ class ImportDurabilityTest {
     cluster.getWan().heal();
   }
 
-  private void restartCluster(String imports) throws IOException {
+  private void restartWithImportsByReference() throws IOException {
     cluster.stop();
     LocalCluster.start(
             ClusterOptions.forDirectory(cluster.getDirectory())
-                .withSetting(Settings.IMPORTS, imports))
+                .withSetting("replication.imports", "reference"))
         .close();
   }
 

@@ -85,7 +85,6 @@ class UpgradeTest {
     if (getRelease().equals("0.1.0")) {
       convertStores(directory.resolve("cluster/cluster.toml"));
     }
-    Map<String, String> settings = Map.of(Settings.IMPORTS, "value");
     cluster =
         LocalCluster.start(
             new ClusterOptions(
@@ -97,7 +96,7 @@ class UpgradeTest {
                 null,
                 null,
                 null,
-                settings,
+                Map.of(),
                 /* secure= */ false));
     clients = cluster.getConfig().sites().stream().map(SiteClients::connectClient).toList();
   }

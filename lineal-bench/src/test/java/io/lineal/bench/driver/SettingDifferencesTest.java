@@ -17,10 +17,14 @@ class SettingDifferencesTest {
     ClusterConfig config =
         LocalCluster.planConfig(ClusterOptions.forTemporaryDirectory(), directory);
     Map<String, String> overrides =
-        Map.of("failover.lease", "200ms", "storage.batch_interval", "1ms");
+        Map.of("failover.suspicion_timeout", "200ms", "storage.batch_interval", "1ms");
 
     assertThat(SettingDifferences.listDifferences(config.withOverrides(overrides), true))
-        .contains("pinned threads", "no TLS", "failover.lease=200ms", "storage.batch_interval=1ms");
+        .contains(
+            "pinned threads",
+            "no TLS",
+            "failover.suspicion_timeout=200ms",
+            "storage.batch_interval=1ms");
     assertThat(SettingDifferences.listDifferences(config, false))
         .noneMatch(difference -> difference.matches("pinned.*|storage.batch_interval.*"));
   }
