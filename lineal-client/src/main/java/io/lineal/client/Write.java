@@ -35,41 +35,53 @@ public final class Write {
   private final @Nullable WriteLink link;
   private final @Nullable IdempotencyKey idempotencyKey;
 
-  private Write(
-      Operation operation,
-      byte[] fields,
-      long condition,
-      int siteCount,
-      int masterSite,
-      ExpiryChange expiry,
-      @Nullable Duration timeout,
-      @Nullable Long deadlineNanos,
-      @Nullable WriteLink link,
-      @Nullable IdempotencyKey idempotencyKey) {
-    this.operation = operation;
-    this.fields = fields;
-    this.condition = condition;
-    this.siteCount = siteCount;
-    this.masterSite = masterSite;
-    this.expiry = expiry;
-    this.timeout = timeout;
-    this.deadlineNanos = deadlineNanos;
-    this.link = link;
-    this.idempotencyKey = idempotencyKey;
+  /** The mutable form, from which each variant of a write is built. */
+  private static final class Builder {
+    final Operation operation;
+    byte[] fields;
+    long condition = WriteRequest.UNCONDITIONAL;
+    int siteCount = WriteRequest.DEFAULT_SITE_COUNT;
+    int masterSite = WriteRequest.AUTOMATIC_MASTER;
+    ExpiryChange expiry = ExpiryChange.DEFAULT;
+    @Nullable Duration timeout;
+    @Nullable Long deadlineNanos;
+    @Nullable WriteLink link;
+    @Nullable IdempotencyKey idempotencyKey;
+
+    Builder(Operation operation, byte[] fields) {
+      this.operation = operation;
+      this.fields = fields;
+    }
+  }
+
+  private Write(Builder builder) {
+    operation = builder.operation;
+    fields = builder.fields;
+    condition = builder.condition;
+    siteCount = builder.siteCount;
+    masterSite = builder.masterSite;
+    expiry = builder.expiry;
+    timeout = builder.timeout;
+    deadlineNanos = builder.deadlineNanos;
+    link = builder.link;
+    idempotencyKey = builder.idempotencyKey;
   }
 
   private Write(Operation operation, byte[] fields) {
-    this(
-        operation,
-        fields,
-        WriteRequest.UNCONDITIONAL,
-        WriteRequest.DEFAULT_SITE_COUNT,
-        WriteRequest.AUTOMATIC_MASTER,
-        ExpiryChange.DEFAULT,
-        null,
-        null,
-        null,
-        null);
+    this(new Builder(operation, fields));
+  }
+
+  private Builder toBuilder() {
+    Builder builder = new Builder(operation, fields);
+    builder.condition = condition;
+    builder.siteCount = siteCount;
+    builder.masterSite = masterSite;
+    builder.expiry = expiry;
+    builder.timeout = timeout;
+    builder.deadlineNanos = deadlineNanos;
+    builder.link = link;
+    builder.idempotencyKey = idempotencyKey;
+    return builder;
   }
 
   /** Sets {@code fields}, keeps the others, and creates the record if it is absent. */
@@ -153,17 +165,14 @@ public final class Write {
 
   /** Returns {@code request}, with its ID and deadline. */
   static Write fromRequest(WriteRequest request) {
-    return new Write(
-        request.operation(),
-        request.fields(),
-        request.condition(),
-        request.siteCount(),
-        request.masterSite(),
-        request.expiry(),
-        /* timeout= */ null,
-        request.deadlineNanos(),
-        new WriteLink(request.writeId(), request.predecessorId(), request.stamp()),
-        /* idempotencyKey= */ null);
+    Builder builder = new Builder(request.operation(), request.fields());
+    builder.condition = request.condition();
+    builder.siteCount = request.siteCount();
+    builder.masterSite = request.masterSite();
+    builder.expiry = request.expiry();
+    builder.deadlineNanos = request.deadlineNanos();
+    builder.link = new WriteLink(request.writeId(), request.predecessorId(), request.stamp());
+    return new Write(builder);
   }
 
   /**
@@ -193,17 +202,9 @@ public final class Write {
       return this;
     }
     AliasChange.checkOperation(operation);
-    return new Write(
-        operation,
-        change.addTo(fields),
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        timeout,
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.fields = change.addTo(fields);
+    return new Write(builder);
   }
 
   /** Only a restore copies the stored form of aliases. */
@@ -261,33 +262,17 @@ public final class Write {
    */
   public Write withSiteCount(int count) {
     Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
-    return new Write(
-        operation,
-        fields,
-        condition,
-        count,
-        masterSite,
-        expiry,
-        timeout,
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.siteCount = count;
+    return new Write(builder);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
     Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        site,
-        expiry,
-        timeout,
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.masterSite = site;
+    return new Write(builder);
   }
 
   /**
@@ -296,17 +281,9 @@ public final class Write {
    */
   public Write withExpiry(ExpiryChange change) {
     change.checkOperation(operation);
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        change,
-        timeout,
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.expiry = change;
+    return new Write(builder);
   }
 
   /**
@@ -318,17 +295,9 @@ public final class Write {
   }
 
   public Write withTimeout(Duration newTimeout) {
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        Arguments.checkTimeout(newTimeout),
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.timeout = Arguments.checkTimeout(newTimeout);
+    return new Write(builder);
   }
 
   /**
@@ -337,17 +306,9 @@ public final class Write {
    * call's attempt is an {@link UnknownOutcomeException}.
    */
   public Write withIdempotencyKey(IdempotencyKey key) {
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        timeout,
-        deadlineNanos,
-        link,
-        key);
+    Builder builder = toBuilder();
+    builder.idempotencyKey = key;
+    return new Write(builder);
   }
 
   @Nullable IdempotencyKey getIdempotencyKey() {
@@ -359,32 +320,16 @@ public final class Write {
    * io.lineal.protocol.DeadlineClock}, even if a pause delays the start of its timeout.
    */
   public Write withDeadline(long nanos) {
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        timeout,
-        nanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.deadlineNanos = nanos;
+    return new Write(builder);
   }
 
   /** For a front end: gives the write its ID, and the write that it must follow (T6). */
   public Write withLink(WriteLink newLink) {
-    return new Write(
-        operation,
-        fields,
-        condition,
-        siteCount,
-        masterSite,
-        expiry,
-        timeout,
-        deadlineNanos,
-        newLink,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.link = newLink;
+    return new Write(builder);
   }
 
   public @Nullable WriteLink getLink() {
@@ -437,17 +382,9 @@ public final class Write {
       throw new IllegalArgumentException(
           "a write takes one condition of ifVersion, ifAbsent and ifPresent, and already has one");
     }
-    return new Write(
-        operation,
-        fields,
-        newCondition,
-        siteCount,
-        masterSite,
-        expiry,
-        timeout,
-        deadlineNanos,
-        link,
-        idempotencyKey);
+    Builder builder = toBuilder();
+    builder.condition = newCondition;
+    return new Write(builder);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -305,35 +306,18 @@ public record Membership(
   }
 
   public Membership withClusterId(long newClusterId) {
-    return new Membership(
-        newClusterId,
-        members,
-        insertTable,
-        lostRanges,
-        leaseNanos,
-        purge,
-        formatLevel,
-        keyFloorMillis);
+    return copyWith(copy -> copy.clusterId = newClusterId);
   }
 
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
     changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
-    return new Membership(
-        clusterId,
-        List.copyOf(changed),
-        insertTable,
-        lostRanges,
-        leaseNanos,
-        purge,
-        formatLevel,
-        keyFloorMillis);
+    return copyWith(copy -> copy.members = List.copyOf(changed));
   }
 
   public Membership withInsertTable(InsertTable moved) {
-    return new Membership(
-        clusterId, members, moved, lostRanges, leaseNanos, purge, formatLevel, keyFloorMillis);
+    return copyWith(copy -> copy.insertTable = moved);
   }
 
   /** Replaces the parts that belong to no single member. */
@@ -350,59 +334,25 @@ public record Membership(
   }
 
   public Membership withLostRange(LostRange range) {
-    return new Membership(
-        clusterId,
-        members,
-        insertTable,
-        Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
-        leaseNanos,
-        purge,
-        formatLevel,
-        keyFloorMillis);
+    return copyWith(
+        copy -> copy.lostRanges = Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
-    return new Membership(
-        clusterId,
-        members,
-        insertTable,
-        lostRanges,
-        newLeaseNanos,
-        purge,
-        formatLevel,
-        keyFloorMillis);
+    return copyWith(copy -> copy.leaseNanos = newLeaseNanos);
   }
 
   public Membership withPurge(PurgeState newPurge) {
-    return new Membership(
-        clusterId,
-        members,
-        insertTable,
-        lostRanges,
-        leaseNanos,
-        newPurge,
-        formatLevel,
-        keyFloorMillis);
+    return copyWith(copy -> copy.purge = newPurge);
   }
 
   public Membership raiseKeyFloor(long millis) {
-    return millis <= keyFloorMillis
-        ? this
-        : new Membership(
-            clusterId, members, insertTable, lostRanges, leaseNanos, purge, formatLevel, millis);
+    return millis <= keyFloorMillis ? this : copyWith(copy -> copy.keyFloorMillis = millis);
   }
 
   /** Never lowers the level. */
   public Membership raiseFormatLevel(FormatLevel level) {
-    return new Membership(
-        clusterId,
-        members,
-        insertTable,
-        lostRanges,
-        leaseNanos,
-        purge,
-        formatLevel.max(level),
-        keyFloorMillis);
+    return copyWith(copy -> copy.formatLevel = formatLevel.max(level));
   }
 
   /**
@@ -417,5 +367,31 @@ public record Membership(
             && purge.prepared().containsAll(survivors)
         ? withPurge(purge.withRelease(lostSite, getMember(lostSite).getBaseSequence()))
         : this;
+  }
+
+  private Membership copyWith(Consumer<Builder> change) {
+    Builder copy = new Builder();
+    change.accept(copy);
+    return new Membership(
+        copy.clusterId,
+        copy.members,
+        copy.insertTable,
+        copy.lostRanges,
+        copy.leaseNanos,
+        copy.purge,
+        copy.formatLevel,
+        copy.keyFloorMillis);
+  }
+
+  /** The mutable components of a copy. */
+  private final class Builder {
+    long clusterId = clusterId();
+    List<Member> members = members();
+    InsertTable insertTable = insertTable();
+    List<LostRange> lostRanges = lostRanges();
+    long leaseNanos = leaseNanos();
+    PurgeState purge = purge();
+    FormatLevel formatLevel = formatLevel();
+    long keyFloorMillis = keyFloorMillis();
   }
 }
