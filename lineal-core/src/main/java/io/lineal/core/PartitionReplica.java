@@ -7,11 +7,9 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.LoadBatch;
 import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.Membership;
-import io.lineal.core.format.SequenceVector;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
-import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
@@ -47,12 +45,8 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replication protocol for one replica. It owns the current role and passes events to it. */
@@ -71,6 +65,8 @@ public final class PartitionReplica implements Replica {
   private final TombstoneRemover tombstoneRemover;
   private final SteadyPolicy steadyPolicy;
   private final RoleContext context;
+  private final ReplicaReporter reporter;
+  private final MessageDispatcher dispatcher;
   private Role role;
   private Runnable onRoutingChange = () -> {};
   private @Nullable Runnable onStopped;
@@ -121,6 +117,8 @@ public final class PartitionReplica implements Replica {
             new StatusInbox(runtime),
             incarnationGuard::isConfirmed,
             this::transitionTo);
+    this.reporter = new ReplicaReporter(runtime, context, incarnationGuard);
+    this.dispatcher = new MessageDispatcher(runtime, context, incarnationGuard);
     this.role = Standby.createInitial(context);
   }
 
@@ -223,20 +221,6 @@ public final class PartitionReplica implements Replica {
     return Status.OK;
   }
 
-  private void handleLoadRequest(int node, Message.LoadRequest request) {
-    Consumer<LoadResult> onResult =
-        result ->
-            runtime.send(
-                node, new Message.LoadReply(request.requestId(), result.withoutDuplicates()));
-    if (!request.isForSite()) {
-      rowInstaller.submitBatch(request.batch(), onResult);
-    } else if (role instanceof Leader leader) {
-      leader.getLoadRelay().handleSiteBatch(request.batch(), onResult);
-    } else {
-      onResult.accept(LoadResult.createRefusal(LoadResult.Outcome.UNAVAILABLE, runtime.getSite()));
-    }
-  }
-
   @Override
   public void handlePull(FeedSource.Pull pull) {
     // A restore asks where the logs end, to learn what every site must have.
@@ -253,7 +237,7 @@ public final class PartitionReplica implements Replica {
   @Override
   public void handleMessage(int node, Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.Forward forward && (stopped || !(role instanceof Leader))) {
-      refuseForward(node, forward);
+      dispatcher.refuseForward(node, forward);
     }
     if (stopped) {
       return;
@@ -265,25 +249,11 @@ public final class PartitionReplica implements Replica {
       role.handleMessage(node, message);
       return;
     }
-    if (message instanceof Message.CopyPage page) {
-      copyReceiver.handlePage(page);
-    } else if (message instanceof Message.LoadRequest request) {
-      handleLoadRequest(node, request);
-    } else if (message instanceof Message.HotKeys hotKeys) {
-      partition.store().cacheHotKeys(hotKeys.keys());
-    } else if (message instanceof Message.RepairRequest request) {
-      partition.repairer().handleRequest(node, request);
-    } else if (message instanceof Message.RepairReply reply) {
-      partition.repairer().handleReply(reply);
-    } else if (message instanceof Message.CopyProgress progress) {
-      copyReceiver.setCommittedProgress(progress);
-    } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
-      context.statusInbox().add(node, status);
-    }
+    dispatcher.dispatchMessage(node, message, role);
     if (mayAudit()) {
       copyAuditor.handleMessage(node, message);
     }
-    exchangeMembership(message, returnPath);
+    dispatcher.exchangeMembership(message, role, returnPath);
     health.getSiteContacts().handleMessage(node, message);
     role.handleMessage(node, message);
     if (message instanceof Message.DigestRequest request) {
@@ -343,25 +313,7 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public ReplicaStatus getStatus() {
-    SiteCondition condition = getCondition();
-    Leader leader = role instanceof Leader current ? current : null;
-    return new ReplicaStatus(
-        runtime.settings().partition(),
-        leader != null,
-        eligibility.getEpoch(),
-        isReadable(),
-        isHealthy(),
-        partition.state().getPosition(),
-        partition.checkpointer().getCheckpoint().position(),
-        listSequences(partition.state().getProgress().cursor()),
-        listSequences(partition.state().getPurge().latest().horizon()),
-        leader == null ? 0 : leader.getReplication().getLogBytes(),
-        leader == null ? 0 : leader.getStandbys().countSynchronized(),
-        leader == null ? List.of() : leader.getReplication().getLags(),
-        runtime.metrics().getCounters(),
-        describeProblems(condition),
-        condition,
-        leader == null ? List.of() : leader.getSiteLifecycle().describePrefixes());
+    return reporter.createStatus(role, isReadable(), isHealthy());
   }
 
   @Override
@@ -379,49 +331,6 @@ public final class PartitionReplica implements Replica {
     return partition.state().getMembership().clusterId();
   }
 
-  private List<Long> listSequences(SequenceVector vector) {
-    return IntStream.range(0, partition.state().getMembership().members().size())
-        .mapToObj(vector::get)
-        .toList();
-  }
-
-  private String describeProblems(SiteCondition condition) {
-    String roleProblem =
-        condition.state() == SiteCondition.State.UNCONFIRMED
-                || (role instanceof Leader && (!partition.state().isServing() || isRestoring()))
-            ? condition.describeProblem()
-            : eligibility.getProblem();
-    return Stream.of(
-            health.getImpairment().getDescription(),
-            health.getColdStart().describeProblem(),
-            roleProblem.isEmpty() ? incarnationGuard.describeProblem() : roleProblem,
-            partition.repairer().describeProblem())
-        .filter(problem -> !problem.isEmpty())
-        .collect(Collectors.joining("; "));
-  }
-
-  private SiteCondition getCondition() {
-    SiteCondition condition = getRoleCondition();
-    return hasCurrentMembership()
-            && condition.describeProblem().isEmpty()
-            && !incarnationGuard.isConfirmed()
-        ? condition
-            .withState(SiteCondition.State.UNCONFIRMED)
-            .withProgress(0, incarnationGuard.listAwaitedSites())
-        : condition;
-  }
-
-  private SiteCondition getRoleCondition() {
-    if (role instanceof Leader leader) {
-      return leader.getSiteLifecycle().getCondition();
-    }
-    SiteCondition condition =
-        SiteCondition.describe(partition.state().getMembership(), runtime.getSite());
-    return role instanceof Standby standby && standby.isLost()
-        ? condition.withState(SiteCondition.State.LOST)
-        : condition;
-  }
-
   @Override
   public void stop(Runnable onStopped) {
     this.onStopped = onStopped;
@@ -430,40 +339,8 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /**
-   * Passes other sites' memberships to {@code incarnationGuard}, and answers their requests for
-   * this one's (F10). Only a leader or a readable standby answers, because another replica may have
-   * an outdated membership.
-   */
-  private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
-    if (message instanceof Message.SiteStatus status) {
-      incarnationGuard.handleStatus(status);
-      partition
-          .state()
-          .getCopies()
-          .boundUnknownCopies(status.site(), status.membership(), status.appended());
-    } else if (message instanceof Message.MembershipReply reply) {
-      incarnationGuard.handleReply(reply);
-    } else if (message instanceof Message.MembershipRequest request && hasCurrentMembership()) {
-      returnPath.accept(MessageCodec.encode(incarnationGuard.createReply(request)));
-    }
-  }
-
   private boolean hasCurrentMembership() {
-    return role instanceof Leader || eligibility.isReadable();
-  }
-
-  /** Tells the sender that this attempt is over, so that its retry can still fail definitely. */
-  private void refuseForward(int node, Message.Forward forward) {
-    runtime.send(
-        node,
-        new Message.ForwardReply(
-            forward.senderEpoch(),
-            forward.request().requestId(),
-            Status.NOT_LEADER,
-            0,
-            Bytes.EMPTY,
-            Bytes.EMPTY));
+    return eligibility.hasCurrentMembership(role);
   }
 
   /**

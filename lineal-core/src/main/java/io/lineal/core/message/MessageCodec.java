@@ -8,10 +8,7 @@ import io.lineal.core.format.LoadBatch;
 import io.lineal.core.format.LoadResult;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
-import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.format.SiteSet;
-import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;
@@ -27,24 +24,17 @@ import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.Push;
-import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
-import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
-import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.RecordDigest;
-import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
@@ -107,8 +97,9 @@ public final class MessageCodec {
         output.putLong(push.position()).putLong(push.appliedPosition());
         output.putSized(isPacked ? push.packedEntry() : push.entry());
       }
-      case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
-      case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
+      case Heartbeat heartbeat -> StatusCodec.writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
+      case StandbyStatus status ->
+          StatusCodec.writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
       case KeepAlive keepAlive -> {
         output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
         output.putLong(keepAlive.starvationNanos()).putInt(keepAlive.stableSites());
@@ -160,7 +151,7 @@ public final class MessageCodec {
         output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
         output.putByte(handover.cause().ordinal()).putInt(handover.peakReadRate());
       }
-      case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
+      case SiteStatus status -> StatusCodec.writeSiteStatus(output.putByte(SITE_STATUS), status);
       case StreamBatch batch -> {
         ChangeRun run = batch.mutations();
         output.putByte(run.isPacked() ? PACKED_STREAM_BATCH : STREAM_BATCH).putByte(batch.origin());
@@ -168,14 +159,15 @@ public final class MessageCodec {
         output.putLong(batch.lastSequence());
         output.putSized(run.getSentBytes());
       }
-      case Forward forward -> writeForward(output.putByte(FORWARD), forward);
+      case Forward forward -> RequestCodec.writeForward(output.putByte(FORWARD), forward);
       case ForwardReply reply -> {
         output.putByte(FORWARD_REPLY).putLong(reply.senderEpoch()).putLong(reply.requestId());
         output.putByte(reply.status().ordinal()).putInt(reply.affectedCount());
         output.putSized(reply.record()).putSized(reply.copy());
       }
-      case CopyRequest request -> writeCopyRequest(output.putByte(COPY_REQUEST), request);
-      case CopyProgress progress -> writeCopyProgress(output.putByte(COPY_PROGRESS), progress);
+      case CopyRequest request -> CopyCodec.writeCopyRequest(output.putByte(COPY_REQUEST), request);
+      case CopyProgress progress ->
+          CopyCodec.writeCopyProgress(output.putByte(COPY_PROGRESS), progress);
       case MutationRequest request ->
           output
               .putByte(MUTATION_REQUEST)
@@ -202,15 +194,16 @@ public final class MessageCodec {
         output.putByte(DIGEST_REQUEST).putLong(request.epoch()).putLong(request.appliedPosition());
         output.putSized(request.key().getBytes());
       }
-      case Message.DigestReply reply -> writeDigest(output.putByte(DIGEST_REPLY), reply);
+      case Message.DigestReply reply -> CopyCodec.writeDigest(output.putByte(DIGEST_REPLY), reply);
       case Message.AuditRequest request -> {
         request.base().write(output.putByte(AUDIT_REQUEST).putLong(request.requestId()));
-        writePosition(output, request.from());
+        CopyCodec.writePosition(output, request.from());
       }
       case Message.AuditPage page -> {
-        writeOptionalPosition(output.putByte(AUDIT_PAGE).putLong(page.requestId()), page.next());
+        CopyCodec.writeOptionalPosition(
+            output.putByte(AUDIT_PAGE).putLong(page.requestId()), page.next());
         output.putInt(page.digests().size());
-        page.digests().forEach(digest -> writeDigest(output, digest));
+        page.digests().forEach(digest -> CopyCodec.writeDigest(output, digest));
       }
       case Message.LoadRequest request -> {
         output.putByte(LOAD_REQUEST).putLong(request.requestId()).putBoolean(request.isForSite());
@@ -228,8 +221,8 @@ public final class MessageCodec {
           output.putByte(REPAIR_REPLY).putSized(reply.key().getBytes()).putSized(reply.record());
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverStartId()).putLong(page.pageId());
-        writeFilePosition(output, page.filePosition());
-        writeOptionalPosition(output, page.next());
+        CopyCodec.writeFilePosition(output, page.filePosition());
+        CopyCodec.writeOptionalPosition(output, page.next());
         output.putSized(page.copies());
       }
     }
@@ -242,8 +235,8 @@ public final class MessageCodec {
     return switch (type) {
       case PUSH -> new Push(input.getLong(), input.getLong(), input.getLong(), readSized(input));
       case PACKED_PUSH -> readPackedPush(input);
-      case HEARTBEAT -> readHeartbeat(input);
-      case STANDBY_STATUS -> readStandbyStatus(input);
+      case HEARTBEAT -> StatusCodec.readHeartbeat(input);
+      case STANDBY_STATUS -> StatusCodec.readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
       case MEMBERSHIP_REQUEST -> new Message.MembershipRequest(input.getLong());
       case MEMBERSHIP_REPLY ->
@@ -286,9 +279,8 @@ public final class MessageCodec {
           new Message.CallProbeReply(input.get(), input.getLong(), input.getLong());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
       case HANDOVER ->
-          new Handover(
-              input.getLong(), readBoolean(input), IMPAIRMENTS[input.get()], input.getInt());
-      case SITE_STATUS -> readSiteStatus(input);
+          new Handover(input.getLong(), readBoolean(input), readImpairment(input), input.getInt());
+      case SITE_STATUS -> StatusCodec.readSiteStatus(input);
       case STREAM_BATCH, PACKED_STREAM_BATCH ->
           new StreamBatch(
               input.get(),
@@ -298,7 +290,7 @@ public final class MessageCodec {
               type == STREAM_BATCH
                   ? ChangeRun.of(readSized(input))
                   : ChangeRun.unpack(readSized(input), Transport.MAX_MESSAGE_BYTES));
-      case FORWARD -> readForward(input);
+      case FORWARD -> RequestCodec.readForward(input);
       case FORWARD_REPLY ->
           new ForwardReply(
               input.getLong(),
@@ -307,20 +299,22 @@ public final class MessageCodec {
               input.getInt(),
               readSized(input),
               readSized(input));
-      case COPY_REQUEST -> readCopyRequest(input);
-      case COPY_PROGRESS -> readCopyProgress(input);
+      case COPY_REQUEST -> CopyCodec.readCopyRequest(input);
+      case COPY_PROGRESS -> CopyCodec.readCopyProgress(input);
       case PREFIX_REQUEST -> new PrefixRequest(KeyPrefix.read(input), input.get(), input.getLong());
       case DIGEST_REQUEST ->
           new Message.DigestRequest(input.getLong(), input.getLong(), Key.wrap(readSized(input)));
-      case DIGEST_REPLY -> readDigest(input);
+      case DIGEST_REPLY -> CopyCodec.readDigest(input);
       case AUDIT_REQUEST ->
           new Message.AuditRequest(
-              input.getLong(), SequenceVector.read(input), readPosition(input));
+              input.getLong(), SequenceVector.read(input), CopyCodec.readPosition(input));
       case AUDIT_PAGE ->
           new Message.AuditPage(
               input.getLong(),
-              readBoolean(input) ? readPosition(input) : null,
-              Stream.generate(() -> readDigest(input)).limit(Formats.readCount(input)).toList());
+              readBoolean(input) ? CopyCodec.readPosition(input) : null,
+              Stream.generate(() -> CopyCodec.readDigest(input))
+                  .limit(Formats.readCount(input))
+                  .toList());
       case LOAD_REQUEST ->
           new Message.LoadRequest(
               input.getLong(), readBoolean(input), LoadBatch.parse(readSized(input)));
@@ -347,8 +341,8 @@ public final class MessageCodec {
           new CopyPage(
               input.getLong(),
               input.getLong(),
-              readFilePosition(input),
-              readBoolean(input) ? readPosition(input) : null,
+              CopyCodec.readFilePosition(input),
+              readBoolean(input) ? CopyCodec.readPosition(input) : null,
               readSized(input));
       default -> throw new IllegalStateException("peer message has unknown type " + type);
     };
@@ -362,200 +356,8 @@ public final class MessageCodec {
     return new Push(epoch, position, appliedPosition, LogEntry.unpack(packedEntry), packedEntry);
   }
 
-  private static void writeDigest(ByteSink output, Message.DigestReply reply) {
-    output.putSized(reply.key().getBytes()).putSized(reply.digest().encode());
-  }
-
-  private static Message.DigestReply readDigest(ByteBuffer input) {
-    return new Message.DigestReply(
-        Key.wrap(readSized(input)), RecordDigest.decode(readSized(input)));
-  }
-
-  private static void writeHeartbeat(ByteSink output, Heartbeat heartbeat) {
-    heartbeat.applied().write(output.putLong(heartbeat.epoch()));
-    output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.expiredPosition());
-    output.putLong(heartbeat.pushRestartCount());
-    output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyStartId());
-    output.putLong(heartbeat.readyPosition()).putLong(heartbeat.fenceWaitNanos());
-  }
-
-  private static Heartbeat readHeartbeat(ByteBuffer input) {
-    return new Heartbeat(
-        input.getLong(),
-        Progress.read(input),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong());
-  }
-
-  private static void writeStandbyStatus(ByteSink output, StandbyStatus status) {
-    output.putLong(status.epoch()).putLong(status.startId()).putLong(status.pushRestartCount());
-    output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
-    status.checkpointed().write(output.putLong(status.checkpointPosition()));
-    output.putBoolean(status.copying()).putBoolean(status.promotable()).putBoolean(status.warm());
-    output.putLong(status.missingImportCount()).putByte(status.impairment().ordinal());
-    output.putBoolean(status.storeImpaired()).putBoolean(status.onProbation());
-    output.putInt(status.stableSites());
-  }
-
-  private static StandbyStatus readStandbyStatus(ByteBuffer input) {
-    return new StandbyStatus(
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        SequenceVector.read(input),
-        readBoolean(input),
-        readBoolean(input),
-        readBoolean(input),
-        input.getLong(),
-        IMPAIRMENTS[input.get()],
-        readBoolean(input),
-        readBoolean(input),
-        input.getInt());
-  }
-
-  private static void writeSiteStatus(ByteSink output, SiteStatus status) {
-    output.putByte(status.site()).putLong(status.epoch()).putLong(status.clockNanos());
-    output.putLong(status.confirmedMillis()).putBoolean(status.receiving());
-    status.cursor().write(output);
-    status.predecessors().write(output);
-    status.appended().write(output);
-    status.received().write(output);
-    status.checkpointed().write(output);
-    status.subscriptionIds().write(output.putLong(status.durableSequence()));
-    output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
-    output.putBoolean(status.needsWatermark());
-    status.membership().write(output);
-    RecoveryStatus recovery = status.recovery();
-    recovery.heardSites().write(output);
-    output.putBoolean(recovery.retriesExpired()).putBoolean(recovery.standbysLive());
-    recovery.required().write(output);
-    recovery.copied().write(output);
-    recovery.lastCommitMillis().write(output);
-    RoundTripProbe probe = status.probe();
-    output.putLong(probe.sentNanos()).putLong(probe.echoEpoch());
-    output.putLong(probe.echoNanos()).putLong(probe.holdNanos());
-  }
-
-  private static SiteStatus readSiteStatus(ByteBuffer input) {
-    return new SiteStatus(
-        input.get(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        readBoolean(input),
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        input.getLong(),
-        SequenceVector.read(input),
-        readBoolean(input),
-        readBoolean(input),
-        readBoolean(input),
-        Membership.read(input),
-        new RecoveryStatus(
-            SiteSet.read(input),
-            readBoolean(input),
-            readBoolean(input),
-            SequenceVector.read(input),
-            SequenceVector.read(input),
-            SequenceVector.read(input)),
-        new RoundTripProbe(input.getLong(), input.getLong(), input.getLong(), input.getLong()));
-  }
-
-  private static void writeForward(ByteSink output, Forward forward) {
-    output.putByte(forward.site()).putLong(forward.senderEpoch()).putLong(forward.receiverEpoch());
-    output.putLong(forward.routeVersion()).putLong(forward.localVersion());
-    output.putBoolean(forward.needsCopy()).putByte(forward.clientSite());
-    output.putLong(forward.clientVersion()).putBoolean(forward.redirected());
-    RequestCodec.writeRequest(output, forward.request());
-  }
-
-  private static Forward readForward(ByteBuffer input) {
-    return new Forward(
-        input.get(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        readBoolean(input),
-        input.get(),
-        input.getLong(),
-        readBoolean(input),
-        RequestCodec.readRequest(input));
-  }
-
-  private static void writeCopyRequest(ByteSink output, CopyRequest request) {
-    output.putLong(request.receiverStartId()).putLong(request.pageId());
-    request.base().write(output);
-    request.target().write(output);
-    output.putLong(request.minPosition()).putLong(request.sourceEpoch());
-    writeFilePosition(output, request.filePosition());
-    writePosition(output, request.from());
-    output.putInt(request.endSlot()).putInt(request.pageBytes()).putBoolean(request.skipsSweeps());
-  }
-
-  private static CopyRequest readCopyRequest(ByteBuffer input) {
-    return new CopyRequest(
-        input.getLong(),
-        input.getLong(),
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        input.getLong(),
-        input.getLong(),
-        readFilePosition(input),
-        readPosition(input),
-        input.getInt(),
-        input.getInt(),
-        readBoolean(input));
-  }
-
-  private static void writeCopyProgress(ByteSink output, CopyProgress progress) {
-    progress.base().write(output);
-    progress.target().write(output);
-    output.putInt(progress.remaining().size());
-    progress.remaining().forEach(range -> output.putInt(range.firstSlot()).putInt(range.endSlot()));
-  }
-
-  private static CopyProgress readCopyProgress(ByteBuffer input) {
-    return new CopyProgress(
-        SequenceVector.read(input),
-        SequenceVector.read(input),
-        IntStream.range(0, input.getInt())
-            .mapToObj(_ -> new SlotRange(input.getInt(), input.getInt()))
-            .toList());
-  }
-
-  private static void writeFilePosition(ByteSink output, FilePosition position) {
-    output.putLong(position.address()).putLong(position.endAddress());
-  }
-
-  private static FilePosition readFilePosition(ByteBuffer input) {
-    return new FilePosition(input.getLong(), input.getLong());
-  }
-
-  private static void writeOptionalPosition(ByteSink output, @Nullable ScanPosition position) {
-    output.putBoolean(position != null);
-    if (position != null) {
-      writePosition(output, position);
-    }
-  }
-
-  private static void writePosition(ByteSink output, ScanPosition position) {
-    output.putInt(position.slot()).putSized(position.afterKey());
-  }
-
-  private static ScanPosition readPosition(ByteBuffer input) {
-    return new ScanPosition(input.getInt(), readSized(input));
+  static Impairment readImpairment(ByteBuffer input) {
+    return IMPAIRMENTS[input.get()];
   }
 
   static boolean readBoolean(ByteBuffer input) {

@@ -4,6 +4,7 @@ import static io.lineal.core.message.MessageCodec.readBoolean;
 import static io.lineal.core.message.MessageCodec.readSized;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.message.Message.Forward;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
@@ -14,7 +15,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.WriteRequest;
 import java.nio.ByteBuffer;
 
-/** Encodes the request of a {@link Message.Forward}. */
+/** Encodes a {@link Forward} and its request. */
 @SuppressWarnings("EnumOrdinal") // The order of each enum is part of the format.
 final class RequestCodec {
   private static final Operation[] OPERATIONS = Operation.values();
@@ -22,7 +23,29 @@ final class RequestCodec {
 
   private RequestCodec() {}
 
-  static void writeRequest(ByteSink output, Request request) {
+  static void writeForward(ByteSink output, Forward forward) {
+    output.putByte(forward.site()).putLong(forward.senderEpoch()).putLong(forward.receiverEpoch());
+    output.putLong(forward.routeVersion()).putLong(forward.localVersion());
+    output.putBoolean(forward.needsCopy()).putByte(forward.clientSite());
+    output.putLong(forward.clientVersion()).putBoolean(forward.redirected());
+    writeRequest(output, forward.request());
+  }
+
+  static Forward readForward(ByteBuffer input) {
+    return new Forward(
+        input.get(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        readBoolean(input),
+        input.get(),
+        input.getLong(),
+        readBoolean(input),
+        readRequest(input));
+  }
+
+  private static void writeRequest(ByteSink output, Request request) {
     output.putBoolean(request instanceof WriteRequest);
     output.putLong(request.requestId()).putSized(request.key().getBytes());
     output.putLong(request.deadlineNanos());
@@ -50,7 +73,7 @@ final class RequestCodec {
     }
   }
 
-  static Request readRequest(ByteBuffer input) {
+  private static Request readRequest(ByteBuffer input) {
     boolean isWrite = readBoolean(input);
     long requestId = input.getLong();
     Key key = Key.wrap(readSized(input));

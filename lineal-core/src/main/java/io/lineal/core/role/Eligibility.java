@@ -45,6 +45,11 @@ public final class Eligibility {
     return readable;
   }
 
+  /** Returns false if a replica in {@code role} may have an outdated membership. */
+  public boolean hasCurrentMembership(Role role) {
+    return role instanceof Leader || isReadable();
+  }
+
   public String getProblem() {
     return problem;
   }
