@@ -3,26 +3,21 @@ package io.lineal.frontend.net;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.net.WorkCosts;
-import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Limits;
 import io.lineal.security.AccessPolicy;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * @param <Q> a decoded request, which holds no reference-counted buffer
  * @param <R> a reply, before encoding
  */
-public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
+public abstract class PipeliningHandler<Q, R> extends ProtocolHandler<Q, R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
 
   /** The refusal of a shorter reply would save little, and its request may have had an effect. */
@@ -100,7 +95,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private @Nullable ChannelHandlerContext handlerContext;
   private @Nullable ConnectionTurns turns;
   private long startedCount;
-  private volatile long lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
   private boolean draining;
   private long drainStartNanos;
@@ -124,44 +118,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return readsRepliesLate;
   }
 
-  /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
-  protected abstract CompletableFuture<R> execute(
-      Q request, long sequence, Arrival arrival, ResultBudget results);
-
-  /** Returns the size of a request's objects, which for a short one far exceeds its encoding. */
-  protected abstract int estimateObjectBytes(Q request);
-
-  protected abstract ByteBuf encode(Q request, R reply);
-
-  /** Returns true if the connection ends after the reply to {@code request}. */
-  protected abstract boolean isLast(Q request);
-
-  /** Returns a last request whose reply tells the client that the node is overloaded. */
-  protected abstract Q createOverloadRequest(String cause);
-
-  /** Runs when the reply to request {@code sequence} is handed to the socket. */
-  protected void handleReplySent(long sequence, Arrival arrival) {}
-
-  /** Runs when every request that has arrived has its reply. */
-  protected void handleIdle() {}
-
-  /** Returns false if the next request must wait for a reply, although the window has room. */
-  protected boolean mayStartRequest() {
-    return true;
-  }
-
-  /**
-   * Returns false if {@code request}, which is next, must wait for capacity that other connections
-   * use too. {@link #resumePipeline} must then follow. The counts are of this connection's
-   * requests.
-   */
-  protected boolean prepareRequest(Q request, Arrival arrival, int waitingCount, int runningCount) {
-    return true;
-  }
-
-  /** Runs when no further request can start. */
-  protected void releaseCapacity() {}
-
   protected final void resumePipeline() {
     scheduleAdvance(requireNonNull(handlerContext));
   }
@@ -184,53 +140,6 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   public final void handlerAdded(ChannelHandlerContext context) {
     handlerContext = context;
     turns = new ConnectionTurns(context.channel(), protocol, () -> runTurn(context));
-  }
-
-  /**
-   * Returns what to keep of {@code request} if it was read ahead while memory is scarce: one shared
-   * instance that is answered with a refusal, or else {@code request}.
-   */
-  protected Q shedRequest(Q request) {
-    return request;
-  }
-
-  /**
-   * Returns what to keep of a request beyond the port's budget: a last request, or else one that
-   * equals its neighbours, so that they share one entry.
-   */
-  protected Q refuseRequest(Q request, String cause) {
-    return createOverloadRequest(cause);
-  }
-
-  /** Returns a refusal in place of a reply beyond the port's budget, or null if it must be sent. */
-  protected @Nullable R refuseReply(Q request, R reply, String cause) {
-    return null;
-  }
-
-  /** Returns true if a write has started since {@link #handleIdle}, which a resend would repeat. */
-  protected boolean hasWrittenInPipeline() {
-    return false;
-  }
-
-  /** Returns true if the client prefers a long wait to a refusal. */
-  protected boolean isBulk() {
-    return false;
-  }
-
-  /** Notes that a read has timed out. Thread-safe. */
-  protected final void recordReadTimeout() {
-    lastReadTimeoutNanos = DeadlineClock.SYSTEM.getNanos();
-  }
-
-  /**
-   * Returns the start of the timeout for a read that starts now. A late read harms nothing, so it
-   * is not charged for its wait behind requests that succeed. Those that were waiting when a read
-   * timed out are, or they would time out one after another.
-   */
-  protected final long getReadStartNanos(Arrival arrival) {
-    return arrival.receivedNanos() - lastReadTimeoutNanos < 0
-        ? arrival.earliestNanos()
-        : DeadlineClock.SYSTEM.getNanos();
   }
 
   /** Ends the connection after the requests that have started. No later one takes effect. */
@@ -426,7 +335,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       setReading(context, waiting.isEmpty() || readAhead.mayRead(context.channel()));
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
-      finishConnection(context);
+      Channels.finishConnection(context, guard);
     } else if (nextEventLoop != null && running.isEmpty() && guard.isIdle()) {
       moveConnection(context, nextEventLoop);
     }
@@ -443,19 +352,13 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     moving = true;
     getTurns().closeFlow();
     guard.getArrivals().setSuspended(true);
-    Channel channel = context.channel();
-    EventLoop previous = channel.eventLoop();
-    ChannelFutureListener resume =
-        registration -> {
-          if (registration.isSuccess()) {
-            moving = false;
-            advancePipeline(context);
-          }
-        };
-    // The registration follows every task that the last events have left on the previous thread.
-    channel
-        .deregister()
-        .addListener(_ -> previous.execute(() -> eventLoop.register(channel).addListener(resume)));
+    Channels.moveChannel(
+        context.channel(),
+        eventLoop,
+        () -> {
+          moving = false;
+          advancePipeline(context);
+        });
   }
 
   private boolean encodeLargeResult() {
@@ -579,23 +482,5 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   private boolean isNextReplyReady() {
     return !running.isEmpty() && running.element().reply != null;
-  }
-
-  /**
-   * Closing with unread input would reset the connection and could discard the last reply, so the
-   * output is shut down first and the client closes.
-   */
-  private void finishConnection(ChannelHandlerContext context) {
-    DuplexChannel channel = (DuplexChannel) context.channel();
-    ChannelFutureListener finisher =
-        channel.isInputShutdown()
-            ? ChannelFutureListener.CLOSE
-            : _ -> {
-              var _ = channel.shutdownOutput();
-            };
-    ChannelFuture flushed =
-        context.pipeline().context(guard).writeAndFlush(context.alloc().buffer(0));
-    SslHandler tls = context.pipeline().get(SslHandler.class);
-    flushed.addListener(tls == null ? finisher : _ -> tls.closeOutbound().addListener(finisher));
   }
 }
