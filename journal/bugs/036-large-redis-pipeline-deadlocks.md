@@ -27,4 +27,4 @@ A pipeline can hold 40% of the port's buffers. Its writes must still start withi
 
 ## Test
 
-`ConnectionLimitsTest.answersAPipelineThatIsWrittenBeforeAnyReplyIsRead`, `refusesTheExcessOfAPipelineAndKeepsItsConnection` and `leavesTheBudgetToOthersWhileALongPipelineWaits`. On real processes all 12,001 replies arrived in 1.4 s.
+`ReplyBudgetTest.answersAPipelineThatIsWrittenBeforeAnyReplyIsRead`, `refusesTheExcessOfAPipelineAndKeepsItsConnection` and `leavesTheBudgetToOthersWhileALongPipelineWaits`. On real processes all 12,001 replies arrived in 1.4 s.

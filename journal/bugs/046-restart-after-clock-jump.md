@@ -8,4 +8,4 @@ Found by a model tester of expiry: 24 of 50 records after a restart, and 7 of 30
 
 [The design](044-wrong-clock-at-one-site.md) has the fix and its cost.
 
-**Test.** `ExpiryScenarioTest.restartAfterAStepOfAllClocksExpiresNothingAtOnce`.
+**Test.** `ExpiryAfterStartScenarioTest.restartAfterAStepOfAllClocksExpiresNothingAtOnce`.

@@ -8,4 +8,4 @@ Found by a model tester of expiry: 8 of 20 records with 5 s to live got a day.
 
 The node now adopts its peer's confirmed clock, which ignores that peer's wall clock. [The design](044-wrong-clock-at-one-site.md) has the fix and its cost. Each replica publishes its confirmed time to `NodeExpiryClock` once a second, and `TTL` counts from that.
 
-**Tests.** `ExpiryScenarioTest.restartedNodeIgnoresTheWallClockThatItsOnlyPeerIgnores`, `RedisCommandsTest.timeToLiveIsCountedOnTheExpiryClock` and `NodeExpiryClockTest`.
+**Tests.** `ExpiryAfterStartScenarioTest.restartedNodeIgnoresTheWallClockThatItsOnlyPeerIgnores`, `RedisCommandsTest.timeToLiveIsCountedOnTheExpiryClock` and `NodeExpiryClockTest`.

@@ -8,4 +8,4 @@ Found by a model tester from a lead.
 
 A replacement or delete no longer waits. Other requests wait only until the deletion limit has passed the expiry time. [The design](044-wrong-clock-at-one-site.md) has the fix and its cost.
 
-**Test.** `ExpiryScenarioTest.loneMasterWritesAKeyThatHasJustExpired`.
+**Test.** `ExpiryAfterStartScenarioTest.loneMasterWritesAKeyThatHasJustExpired`.

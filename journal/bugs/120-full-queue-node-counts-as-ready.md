@@ -11,4 +11,4 @@ operator stop a second node, which stops the site's writes.
 
 **Fix.** A node is not ready from a write that found no space until a segment is available again.
 
-**Test.** `DiskFaultTest.commitsWhileOneDiskIsFullAndRepairsItAfterwards`. With `isFull` removed from the probe, it times out in its wait for the node to be not ready.
+**Test.** `DiskSpaceTest.commitsWhileOneDiskIsFullAndRepairsItAfterwards`. With `isFull` removed from the probe, it times out in its wait for the node to be not ready.

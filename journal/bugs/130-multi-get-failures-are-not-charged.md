@@ -23,4 +23,4 @@ While the port's buffers are full, a large multi-get can fail as a whole instead
 
 ## Test
 
-`ConnectionLimitsTest.chargesTheFailuresOfAMultiGetToTheBudget`.
+`ReplyBudgetTest.chargesTheFailuresOfAMultiGetToTheBudget`.

@@ -14,4 +14,4 @@ Rejected on paper: shedding until the socket is empty. That also refuses reads, 
 
 **Cost.** Such a write is refused even if no shed command had its key.
 
-**Test.** `ConnectionLimitsTest.refusesAWriteThatArrivesBeforeTheReplyToAShedOneIsSent`.
+**Test.** `ReplyBudgetTest.refusesAWriteThatArrivesBeforeTheReplyToAShedOneIsSent`.

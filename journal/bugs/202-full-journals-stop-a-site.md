@@ -24,4 +24,4 @@ On separate processes the site now refuses writes, survives a kill of all its no
 
 **Cost.** `queue_ledger_protocol` is 2. Up to 112 MiB of a disk take no client's write. At `LOW`, feeds and lagging replicas lose their retention, and need a snapshot or a copy.
 
-**Tests.** `DiskFaultTest.reportsTheSpaceOfAMajorityBeforeItsJournalsAreFull` and `QueueSpaceScenarioTest`.
+**Tests.** `DiskSpaceTest.reportsTheSpaceOfAMajorityBeforeItsJournalsAreFull` and `QueueSpaceScenarioTest`.

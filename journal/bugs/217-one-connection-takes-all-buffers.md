@@ -14,8 +14,8 @@ Model testers of the clients saw the first case once, and suspected the second f
 Eight connections could then still fill the buffers together. Now an address whose connections hold an eighth gets no result from the last sixteenth. Clients behind one proxy count as one, so the rule for a connection stays.
 For commands with thousands of keys, see [bug 273](273-large-commands-exclude-small-ones.md).
 
-**What remains.** Clients that share an address, as behind a proxy or a NAT, can still get each other's large reads refused with many connections. A quota for each identity would separate some of them; it was not tried. `ConnectionLimitsTest.largeReadsOfManyConnectionsLeaveRoomForThoseOfTheSameAddress` is expected to fail.
+**What remains.** Clients that share an address, as behind a proxy or a NAT, can still get each other's large reads refused with many connections. A quota for each identity would separate some of them; it was not tried. `ReplyBudgetTest.largeReadsOfManyConnectionsLeaveRoomForThoseOfTheSameAddress` is expected to fail.
 
 **Cost.** One connection can use seven eighths of the buffers for results, and one address fifteen sixteenths.
 
-**Test.** `ConnectionLimitsTest.largeReadsOfOneConnectionLeaveRoomForThoseOfAnother`, `largeReadsOfManyConnectionsLeaveRoomForThoseOfAnotherAddress` and `RecordRequestsTest.fieldNamesOfOneConnectionGetNoReadOfAnotherRefused`.
+**Test.** `ReplyBudgetTest.largeReadsOfOneConnectionLeaveRoomForThoseOfAnother`, `largeReadsOfManyConnectionsLeaveRoomForThoseOfAnotherAddress` and `RecordRequestsTest.fieldNamesOfOneConnectionGetNoReadOfAnotherRefused`.

@@ -11,4 +11,4 @@ Starting no limit on an unconfirmed clock would not cover a start of all sites a
 
 **Cost.** One read of the log. After the upgrade, the deletes of expired records lag by the stop and the idle time before it, for up to an hour, as after any outage.
 
-**Test.** `ExpiryScenarioTest.firstStartOnAnOlderLogWithAClockThatIsAheadDeletesNothing`.
+**Test.** `ExpiryAfterStartScenarioTest.firstStartOnAnOlderLogWithAClockThatIsAheadDeletesNothing`.

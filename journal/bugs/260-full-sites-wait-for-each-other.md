@@ -26,4 +26,4 @@ Every entry and checkpoint now records the highest sequence that another site ha
 **Limits.** Sites that are in this state already, or whose space another program takes during the cut, need more space at one site. `QueueSpaceScenarioTest.trimsAfterACutDuringWhichEverySiteHasLostItsReserve` is expected to fail.
 A leader still counts only its own writes if the last entry is of an earlier release, or if it has applied no entry since it copied from its predecessor.
 
-**Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, `newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor`, `isolatedSiteCountsItsBacklogAfterARestartFromCheckpoints`, `newLeaderDoesNotCountTheBacklogOfAnEarlierCut`, and `DiskFaultTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.
+**Tests.** `QueueSpaceScenarioTest.isolatedSiteLeavesSpaceForTheBacklogsOfTheOthers`, `newLeaderOfAnIsolatedSiteDoesNotCountRetainedEntriesAsBacklog`, `newLeaderOfAnIsolatedSiteCountsTheBacklogOfItsPredecessor`, `isolatedSiteCountsItsBacklogAfterARestartFromCheckpoints`, `newLeaderDoesNotCountTheBacklogOfAnEarlierCut`, and `DiskSpaceTest.reportsEachLogItsShareOfTheDisks`. The simulator has no journal, so no test in CI fills the disks of several sites.

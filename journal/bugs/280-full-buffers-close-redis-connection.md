@@ -21,4 +21,4 @@ Beyond the budget it keeps 512 bytes of such a command, and skips a longer one. 
 
 **Cost.** The replies to writes can exceed the budget by their framing.
 
-**Test.** `ConnectionLimitsTest.refusesAReadWhoseReplyExceedsTheBudgetAndKeepsItsConnection` and `answersEveryCommandOfAPipelineThatArrivesWhileTheBudgetIsUsed`. Also `answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed`, `answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed` and `runsNoCommandOfATransactionWhoseStartWasRefused`. On real processes, all 192 counters now end at 1.
+**Test.** `ReplyBudgetTest.refusesAReadWhoseReplyExceedsTheBudgetAndKeepsItsConnection` and `answersEveryCommandOfAPipelineThatArrivesWhileTheBudgetIsUsed`. Also `answersEveryCommandWithoutArgumentsThatArrivesWhileTheBudgetIsUsed`, `answersTheCommandBehindALargeInlineOneWhileTheBudgetIsUsed` and `runsNoCommandOfATransactionWhoseStartWasRefused`. On real processes, all 192 counters now end at 1.

@@ -23,4 +23,4 @@ A reappearing move may have reached its target, which may have written the recor
 
 **Cost.** A second fence can take one more merge for each survivor. The simulator's checker knows the new increase.
 
-**Tests.** `TakeoverScenarioTest.versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears` and `lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor`. The two changes for the move's target are from reading, and have no test.
+**Tests.** `AfterTakeoverScenarioTest.versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears` and `lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor`. The two changes for the move's target are from reading, and have no test.

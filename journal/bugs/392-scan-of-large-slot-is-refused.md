@@ -18,4 +18,4 @@ Rejected on paper: a cursor with the number of keys before it, which skips keys 
 
 **Cost.** Each such reply reads the whole slot.
 
-**Test.** `RedisCommandsTest.scanWithAnUnknownCursorReturnsALargeSlotInParts`, `evictsACursorForManyScansButNotForManyPagesOfOne` and `ConnectionLimitsTest.chargesReadResultsToTheBudget`.
+**Test.** `RedisCommandsTest.scanWithAnUnknownCursorReturnsALargeSlotInParts`, `evictsACursorForManyScansButNotForManyPagesOfOne` and `ReplyBudgetTest.chargesReadResultsToTheBudget`.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.ImmutableLongArray;
-import io.lineal.core.spi.QueueSpace;
 import io.lineal.queue.journal.LedgerIds;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,37 +18,16 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** F5 and F8 on three embedded queue nodes whose directories are lost, old, corrupt or full. */
-final class DiskFaultTest {
-  private static final NumberedEntries ENTRIES = new NumberedEntries(15_000);
-  private static final String SEGMENTS = ".*\\.segment";
-
-  @TempDir Path directory;
-  private TestSite site;
-  private QueueClient client;
+final class DiskFaultTest extends QueueSiteFixture {
 
   private interface Fault {
     void apply(Path dataDirectory) throws IOException;
-  }
-
-  @BeforeEach
-  void startSite() throws Exception {
-    site = new TestSite(directory, 3);
-    site.startAll();
-    client = site.joinClient();
-  }
-
-  @AfterEach
-  void stopSite() {
-    site.close();
   }
 
   private void assertNeverServes(int index) {
@@ -412,60 +390,6 @@ final class DiskFaultTest {
     site.awaitRepair();
   }
 
-  @Test
-  void commitsWhileOneDiskIsFullAndRepairsItAfterwards() throws IOException {
-    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
-    await().until(() -> TestFiles.findFiles(site.getDirectory(0), SEGMENTS).size() == 3);
-    // No segment can be created while a directory has the name of the temporary file.
-    Path obstacle = Files.createDirectory(site.getDirectory(0).resolve("journal/spare.tmp"));
-
-    largeEntries.commit(site.open(client, 0), 110);
-    largeEntries.commit(site.open(client, 0), 5);
-
-    assertThat(site.fetchStatus(0).inventory()).isNotEqualTo(site.fetchStatus(1).inventory());
-    assertThat(TestFiles.findFiles(site.getDirectory(0), SEGMENTS)).hasSize(3);
-    await().atMost(TaskQueue.TIMEOUT).until(() -> !site.isReady(0));
-    Files.delete(obstacle);
-    site.awaitReady(0);
-    site.awaitRepair();
-    largeEntries.verify(site.open(client, 0), 115);
-  }
-
-  @Test
-  void reportsTheSpaceOfAMajorityBeforeItsJournalsAreFull() throws IOException {
-    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
-    for (int index = 0; index < 2; index++) {
-      Path dataDirectory = site.getDirectory(index);
-      await()
-          .atMost(TaskQueue.TIMEOUT)
-          .until(() -> TestFiles.findFiles(dataDirectory, SEGMENTS).size() == 3);
-      Files.createDirectory(dataDirectory.resolve("journal/spare.tmp"));
-    }
-    BlockingWriter writer = site.open(client, 0);
-
-    largeEntries.commit(writer, 40);
-    waitForSpace(writer, QueueSpace.LOW);
-    largeEntries.commit(writer, 30);
-    waitForSpace(writer, QueueSpace.CRITICAL);
-
-    BlockingWriter successor = site.open(client, 0);
-    ENTRIES.commit(successor, 1);
-    successor.getWriter().trim(71);
-    waitForSpace(successor, QueueSpace.AVAILABLE);
-  }
-
-  @Test
-  void reportsEachLogItsShareOfTheDisks() throws IOException {
-    BlockingWriter writer = site.open(client, 0);
-    long shareBytes = Files.getFileStore(directory).getTotalSpace() / 4;
-
-    await()
-        .atMost(TaskQueue.TIMEOUT)
-        .until(() -> writer.getWriter().getCapacityBytes() <= shareBytes);
-
-    assertThat(writer.getWriter().getCapacityBytes()).isGreaterThanOrEqualTo((32 << 20) / 4);
-  }
-
   /** While space is low, a standby that is cut from its leader has no other sign of it. */
   @Test
   void confirmationAdvancesTheTail() {
@@ -500,10 +424,6 @@ final class DiskFaultTest {
     client.getLog(0, site.getOwner()).probeTail(tail::complete);
     site.getOwner().runUntil(tail::isDone);
     return tail.join();
-  }
-
-  private static void waitForSpace(BlockingWriter writer, QueueSpace expected) {
-    await().atMost(TaskQueue.TIMEOUT).until(() -> writer.getWriter().getSpace() == expected);
   }
 
   @Test

@@ -53,7 +53,7 @@ class ClockScenarioTest extends ScriptedScenario {
     leader.getProcess().suspend();
     // The cuts keep the news of its successor from the suspended leader.
     cluster.network.cutLinks((from, to) -> to == leader, /* buffersMessages= */ false);
-    cluster.getLog(0).startOutage(process -> process == leader.getProcess());
+    cluster.getLog(0).faults.startOutage(process -> process == leader.getProcess());
     Node successor = cluster.getNodes(0).get(1);
     waitUntil(successor::isLeader);
     cluster.replyChecker.submitWrite(successor, createUpdate(), replies::add);

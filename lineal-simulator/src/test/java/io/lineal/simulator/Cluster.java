@@ -107,7 +107,7 @@ final class Cluster {
             },
             entry -> checkTrimmedEntry(site, entry));
     if (!configuration.importsByValue()) {
-      log.logImportsByReference(site);
+      log.converter.logImportsByReference(site);
     }
     return log;
   }

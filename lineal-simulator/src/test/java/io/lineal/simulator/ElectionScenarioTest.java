@@ -32,7 +32,7 @@ class ElectionScenarioTest extends ScriptedScenario {
 
     cluster.getNodes(0).getFirst().getProcess().pause();
     environment.loop.schedule(
-        electionMillis * MILLISECOND, cluster.getLog(0).startSilence(_ -> true));
+        electionMillis * MILLISECOND, cluster.getLog(0).faults.startSilence(_ -> true));
     waitUntil(standby::isLeader);
     Write write =
         createWrite(KEY, Operation.UPDATE, encodeField("email"), WriteRequest.AUTOMATIC_MASTER);

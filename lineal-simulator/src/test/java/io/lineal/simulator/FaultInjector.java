@@ -3,7 +3,6 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
-import io.lineal.core.format.LogEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,6 +41,7 @@ final class FaultInjector {
 
   private final Cluster cluster;
   private final Environment environment;
+  private final SiteLossRules siteLossRules;
   private final List<Fault> enabledFaults;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private final Map<Node, SimulatedDisk> oldDisks = new HashMap<>();
@@ -59,6 +59,7 @@ final class FaultInjector {
   FaultInjector(Cluster cluster, boolean drainsSites) {
     this.cluster = cluster;
     this.environment = cluster.environment;
+    this.siteLossRules = new SiteLossRules(cluster);
     Fault required = environment.drawElement(List.of(Fault.values()));
     double probability = environment.drawElement(List.of(0.15, 0.4, 1.0));
     this.enabledFaults =
@@ -93,7 +94,8 @@ final class FaultInjector {
       case GRACEFUL_STOP -> stopNode(node);
       case DISK_LOSS -> loseDisk(node);
       case FALSE_DISCONNECT -> sendDisconnectHints(node);
-      case QUEUE_OUTAGE -> scheduleRepair(fault, cluster.getLog(site).startOutage(_ -> true));
+      case QUEUE_OUTAGE ->
+          scheduleRepair(fault, cluster.getLog(site).faults.startOutage(_ -> true));
       case QUEUE_CUT -> scheduleRepair(fault, cutFromQueue(node));
       case SILENT_QUEUE_CUT -> scheduleRepair(fault, silenceQueue(node));
       case DISK_FAULT -> scheduleRepair(fault, startDiskFault(node));
@@ -123,7 +125,7 @@ final class FaultInjector {
     scheduleFault(
         environment.drawDuration(MILLISECOND, SECOND),
         () -> {
-          if (!canLoseSite(site)) {
+          if (!siteLossRules.canLoseSite(site)) {
             return;
           }
           wipeSite(site);
@@ -159,7 +161,7 @@ final class FaultInjector {
         delayNanos,
         () -> {
           int site = cluster.drawSite();
-          if (canLoseSite(site)) {
+          if (siteLossRules.canLoseSite(site)) {
             wipeSite(site);
             cluster.operator.rebuild(site);
             restores.forEach(Runnable::run);
@@ -190,47 +192,13 @@ final class FaultInjector {
   void destroyStorage(int site) {
     if (!ended
         && cluster.operator.getLostSite() == Operator.NO_SITE
-        && canLoseSite(site)
-        && isLogExportable(site)) {
+        && siteLossRules.canLoseSite(site)
+        && siteLossRules.isLogExportable(site)) {
       environment.trace("site %d loses its storage disks", site);
       wipeStorageNodes(site);
       cluster.operator.rebuild(site);
       exportsLog = true;
     }
-  }
-
-  /** Only one site at a time can be rebuilt, and none before the cluster has formed. */
-  private boolean canLoseSite(int site) {
-    int lostSite = cluster.operator.getLostSite();
-    if (!cluster.getActiveSites().contains(site)
-        || !cluster.takeoverOperator.isFinalized()
-        || !cluster.takeoverOperator.isDurable()) {
-      return false;
-    }
-    return lostSite == site
-        || (lostSite == Operator.NO_SITE
-            && cluster.timelines.getOwnMember(site).isAdmitted()
-            && cluster.siteChanger.hasRemainingSiteBesides(site)
-            && cluster.getActiveSites().stream()
-                .allMatch(
-                    each ->
-                        each >= cluster.configuration.getSiteCount()
-                            || !cluster.timelines.getOwnMember(each).isNew()));
-  }
-
-  /** Returns true if some other site can replay the log, whichever of its replicas leads. */
-  private boolean isLogExportable(int site) {
-    long firstSequence =
-        LogEntry.parse(cluster.getLog(site).getRetainedEntries().getFirst()).required().get(site);
-    long sequence =
-        Math.max(
-            firstSequence, cluster.timelines.getMembership(site).getMember(site).getBaseSequence());
-    return cluster.getActiveSites().stream()
-        .filter(other -> other != site && cluster.siteChanger.isRemaining(other))
-        .anyMatch(
-            other ->
-                cluster.getNodes(other).stream()
-                    .allMatch(node -> node.getCheckpoint().cursor().covers(site, sequence)));
   }
 
   private void wipeStorageNodes(int site) {
@@ -284,11 +252,11 @@ final class FaultInjector {
   }
 
   private Runnable cutFromQueue(Node node) {
-    return cluster.getLog(node.site).startOutage(process -> process == node.getProcess());
+    return cluster.getLog(node.site).faults.startOutage(process -> process == node.getProcess());
   }
 
   private Runnable silenceQueue(Node node) {
-    return cluster.getLog(node.site).startSilence(process -> process == node.getProcess());
+    return cluster.getLog(node.site).faults.startSilence(process -> process == node.getProcess());
   }
 
   private Runnable startDiskFault(Node node) {

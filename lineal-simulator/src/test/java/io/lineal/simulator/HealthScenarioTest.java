@@ -59,7 +59,8 @@ class HealthScenarioTest extends ScriptedScenario {
 
   @Test
   void leaderCutFromItsQueueIsReplacedAndReturns() {
-    Runnable repair = cluster.getLog(0).startSilence(process -> process == preferred.getProcess());
+    Runnable repair =
+        cluster.getLog(0).faults.startSilence(process -> process == preferred.getProcess());
 
     assertReplacedOnce(Impairment.QUEUE_UNREACHABLE.getDescription());
     assertReturnsAfter(repair);
@@ -182,7 +183,7 @@ class HealthScenarioTest extends ScriptedScenario {
   @Test
   void silentQueueAndCutOffSiteMoveNoLeader() {
     long epoch = preferred.getStatus().epoch();
-    Runnable repair = cluster.getLog(0).startSilence(_ -> true);
+    Runnable repair = cluster.getLog(0).faults.startSilence(_ -> true);
     writeFor(1500 * MILLISECOND);
     repair.run();
     Runnable heal = cluster.network.isolateSite(0);
@@ -200,7 +201,7 @@ class HealthScenarioTest extends ScriptedScenario {
     BooleanSupplier isAnyUnhealthy =
         () -> cluster.getNodes(0).stream().anyMatch(node -> !node.getStatus().healthy());
     for (int stallCount = 0; stallCount < 10; stallCount++) {
-      Runnable repair = cluster.getLog(0).startSilence(_ -> true);
+      Runnable repair = cluster.getLog(0).faults.startSilence(_ -> true);
       assertThat(environment.loop.runUntil(isAnyUnhealthy, 900 * MILLISECOND)).isFalse();
       assertThat(preferred.getStatus().problem()).contains("queue");
       repair.run();
@@ -208,7 +209,7 @@ class HealthScenarioTest extends ScriptedScenario {
     }
     assertThat(getHighestEpoch()).isEqualTo(epoch);
 
-    var _ = cluster.getLog(0).startSilence(_ -> true);
+    var _ = cluster.getLog(0).faults.startSilence(_ -> true);
     environment.loop.runFor(4 * SECOND);
     assertThat(cluster.getNodes(0)).noneMatch(node -> node.getStatus().healthy());
   }
@@ -251,7 +252,8 @@ class HealthScenarioTest extends ScriptedScenario {
   void standbyThatWasCutFromEverythingDoesNotFenceOnItsReturn(long cutMillis) {
     long epoch = preferred.getStatus().epoch();
     Runnable heal = cluster.network.cutLinks((from, to) -> from == standby || to == standby, false);
-    Runnable repair = cluster.getLog(0).startSilence(process -> process == standby.getProcess());
+    Runnable repair =
+        cluster.getLog(0).faults.startSilence(process -> process == standby.getProcess());
     writeFor(cutMillis * MILLISECOND);
     assertThat(standby.getStatus().problem()).doesNotContain("cannot open the log");
     repair.run();

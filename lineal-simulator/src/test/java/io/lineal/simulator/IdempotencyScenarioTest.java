@@ -253,7 +253,7 @@ class IdempotencyScenarioTest extends ScriptedScenario {
   /** The planted bug is a log that does not store rejections. */
   @Test
   void checkerFindsARejectionThatARestartWouldForget() {
-    cluster.getLog(0).omitChanges(change -> change.getKind() == Change.Kind.OUTCOME);
+    cluster.getLog(0).converter.omitChanges(change -> change.getKind() == Change.Kind.OUTCOME);
 
     assertThatThrownBy(() -> send(0, createRejectedWrite()))
         .isInstanceOfSatisfying(

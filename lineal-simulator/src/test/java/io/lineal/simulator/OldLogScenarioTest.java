@@ -79,8 +79,8 @@ class OldLogScenarioTest extends ScriptedScenario {
   /** Returns the upgrade of site 1, which follows a checkpoint of the imports. */
   private Runnable startFirstRelease() {
     SimulatedLog log = cluster.getLog(1);
-    Runnable useCurrentFormat = log.useFirstFormat();
-    log.omitChanges(OldLogScenarioTest::isLoggedByReference);
+    Runnable useCurrentFormat = log.converter.useFirstFormat();
+    log.converter.omitChanges(OldLogScenarioTest::isLoggedByReference);
     return () -> {
       environment.loop.runFor(300 * SECOND);
       Node leader = cluster.getNodes(1).getFirst();

@@ -26,7 +26,7 @@ class RejoinScenarioTest extends ScriptedScenario {
     cluster.network.addLatency(0, 2, 100 * MILLISECOND);
     cluster.takeoverOperator.rejoinSite(0);
     waitUntil(() -> cluster.timelines.getOwnMember(0).isRecovering());
-    Runnable resumeCommits = cluster.getLog(successorSite).startSilence(_ -> true);
+    Runnable resumeCommits = cluster.getLog(successorSite).faults.startSilence(_ -> true);
     environment.loop.runFor(300 * MILLISECOND);
     assertThat(resolveMaster()).isEqualTo(successorSite);
 

@@ -35,7 +35,7 @@ class RemovedWitnessScenarioTest {
 
     /** The replicas have their answers before a leader can log the removal. */
     void startSiteZeroBeforeItsQueue() {
-      Runnable endOutage = cluster.getLog(0).startOutage(_ -> true);
+      Runnable endOutage = cluster.getLog(0).faults.startOutage(_ -> true);
       cluster.getNodes(0).forEach(Node::start);
       environment.loop.runFor(5 * SECOND);
       endOutage.run();

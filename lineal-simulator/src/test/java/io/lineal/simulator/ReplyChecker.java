@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -33,7 +32,7 @@ final class ReplyChecker {
 
   private final Environment environment;
   private final Timelines timelines;
-  private final boolean importsByValue;
+  private final WriteReplyChecker writeChecker;
   private final Map<Scope, Long> nodeFloors = new HashMap<>();
   private final Map<Scope, Long> siteFloors = new HashMap<>();
   private final Set<Attempt> unanswered = new LinkedHashSet<>();
@@ -44,7 +43,7 @@ final class ReplyChecker {
   private record Scope(int id, Key key) {}
 
   /** One attempt, with the versions that were known when the replica received it. */
-  private record Attempt(
+  record Attempt(
       long id,
       Node node,
       SimulatedProcess process,
@@ -73,7 +72,7 @@ final class ReplyChecker {
   }
 
   ReplyChecker(Environment environment, Timelines timelines, boolean importsByValue) {
-    this.importsByValue = importsByValue;
+    this.writeChecker = new WriteReplyChecker(environment, timelines, this, importsByValue);
     this.environment = environment;
     this.timelines = timelines;
   }
@@ -107,12 +106,12 @@ final class ReplyChecker {
   private Consumer<Reply> createWriteCheck(Attempt attempt, Write write) {
     IdempotencyStamp stamp = write.request.stamp();
     if (stamp == null) {
-      return reply -> checkWrite(attempt, write, reply);
+      return reply -> writeChecker.checkWrite(attempt, write, reply);
     }
     Attempt first = firstKeyedAttempts.computeIfAbsent(write, _ -> attempt);
     return reply -> {
       timelines.keyChecker.checkReply(write, stamp, reply);
-      checkWrite(attempt.extendBackTo(first), write, reply);
+      writeChecker.checkWrite(attempt.extendBackTo(first), write, reply);
     };
   }
 
@@ -327,7 +326,7 @@ final class ReplyChecker {
   }
 
   /** G7: version 0 stands for the oldest released tombstone that meets all {@code floors}. */
-  private long resolveVersion(Key key, long version, long... floors) {
+  long resolveVersion(Key key, long version, long... floors) {
     Timeline timeline = timelines.getTimeline(key);
     long floor =
         version > 0
@@ -349,164 +348,19 @@ final class ReplyChecker {
             <= timelines.getMembership(attempt.node.site).purge().latest().versionFloor();
   }
 
-  private void checkWrite(Attempt attempt, Write write, Reply reply) {
-    if (reply.status() == Status.OK
-        && isTakenOver(attempt.node)
-        && write.version != reply.getVersion()) {
-      checkLostAcknowledgement(write, reply);
-      return;
-    }
-    switch (reply.status()) {
-      case OK -> checkAcknowledgement(attempt, write, reply);
-      case UNKNOWN -> {}
-      case CONDITION_FAILED, UNCHANGED, NOT_AN_INTEGER, OVERFLOW -> {
-        checkUnappliedWrite(attempt, write, reply);
-        checkRefusal(write, reply);
-      }
-      default -> checkRefusal(write, reply);
-    }
-  }
-
   /**
    * F6: a site that is cut off cannot tell that it was taken over, and answers from its own log.
    */
-  private boolean isTakenOver(Node node) {
+  boolean isTakenOver(Node node) {
     return timelines.takeoverChecker.isTakenOver(node.site);
   }
 
-  private void checkLostAcknowledgement(Write write, Reply reply) {
-    require(
-        write.lostVersions.contains(reply.getVersion()),
-        "acknowledged but not committed",
-        "%s got %s",
-        write,
-        reply);
-    require(
-        write.request.siteCount() <= timelines.takeoverChecker.countTakenOverSites(),
-        "multi-site write lost",
-        "%s got %s",
-        write,
-        reply);
-  }
-
-  private void checkAcknowledgement(Attempt attempt, Write write, Reply reply) {
-    require(
-        write.isCommitted() && write.version == reply.getVersion(),
-        "acknowledged but not committed",
-        "%s got %s; it committed version %d",
-        write,
-        reply,
-        write.version);
-    Version version = timelines.getVersion(attempt.key, write.version);
-    require(
-        write.request.operation() != Operation.UPDATE
-            || reply.affectedCount() == version.affectedCount(),
-        "wrong affected count",
-        "%s got %d; expected %s",
-        write,
-        reply.affectedCount(),
-        version);
-    if (write.request.operation() == Operation.INCREMENT) {
-      checkIncrement(write, reply, version);
-      environment.count(Coverage.DUPLICATE_INCREMENT, attempt.latestFloor > write.version ? 1 : 0);
-    }
-    long siteCount = timelines.getTimeline(attempt.key).countSitesThatLogged(write.version);
-    require(
-        siteCount >= write.request.siteCount(),
-        "too few sites",
-        "%s is in %d sites' queues",
-        write,
-        siteCount);
-    environment.count(Coverage.ACKNOWLEDGED_WRITE);
-    environment.count(
-        Coverage.DUPLICATE_ACKNOWLEDGED, attempt.latestFloor >= write.version ? 1 : 0);
-    environment.count(Coverage.MULTI_SITE_ACKNOWLEDGED, write.request.siteCount() > 1 ? 1 : 0);
-    write.acknowledged = true;
-    siteFloors.merge(new Scope(attempt.node.site, attempt.key), write.version, Math::max);
-  }
-
-  /** T1: every attempt gets the value at the increment's own version. */
-  private static void checkIncrement(Write write, Reply reply, Version version) {
-    String name = Version.decodeField(write.request.fields(), 0).getKey();
-    Map.Entry<String, String> field =
-        Version.decodeField(reply.record(), RecordFormat.HEADER_BYTES);
-    require(
-        field.getKey().equals(name) && field.getValue().equals(version.fields().get(name)),
-        "wrong increment result",
-        "%s got %s; expected %s",
-        write,
-        field,
-        version);
-  }
-
-  private static boolean isRejectedBy(Version version, WriteRequest request, Status status) {
-    Status fieldStatus = version.evaluateField(request);
-    if (fieldStatus != Status.OK || request.operation() == Operation.INCREMENT) {
-      return status == fieldStatus;
-    }
-    Version result = version.apply(request, version.masterSite());
-    return status == Status.UNCHANGED
-        && !ExpiryChecker.changesExpiry(request, version)
-        && result.isPresent() == version.isPresent()
-        && result.fields().equals(version.fields());
-  }
-
-  /** C6, T1: the reply is a read of the latest version, which this write had not produced. */
-  private void checkUnappliedWrite(Attempt attempt, Write write, Reply reply) {
-    Version version = timelines.checkHeader(attempt.key, reply.record());
-    WriteRequest request = write.request;
-    long number = resolveVersion(attempt.key, version.number(), attempt.latestFloor);
-    requireAtLeast("stale " + reply.status(), attempt.key, number, attempt.latestFloor);
-    timelines.expiryChecker.requireUnexpired(
-        "rejected by an expired record", version, attempt.startMillis);
-    boolean isConditionMet = request.isConditionMet(version.number(), version.isPresent());
-    require(
-        reply.status() == Status.CONDITION_FAILED
-            ? !isConditionMet
-            : isConditionMet && isRejectedBy(version, request, reply.status()),
-        "wrong " + reply.status(),
-        "%s at %s",
-        write,
-        version);
-    require(
-        !write.isCommitted() || write.version > number || isTakenOver(attempt.node),
-        "duplicate not detected",
-        "%s committed version %d, and then got %s",
-        write,
-        write.version,
-        reply);
-    require(
-        request.siteCount() == 1
-            || version.number() == 0
-            || !importsByValue
-            || isTakenOver(attempt.node)
-            || timelines.getTimeline(attempt.key).countSitesThatLogged(version.number())
-                >= request.siteCount(),
-        "too few sites",
-        "%s got %s",
-        write,
-        reply);
-    environment.count(Coverage.CONDITION_FAILED, isConditionMet ? 0 : 1);
-    environment.count(Coverage.NOT_AN_INTEGER, reply.status() == Status.NOT_AN_INTEGER ? 1 : 0);
-    environment.count(Coverage.OVERFLOW, reply.status() == Status.OVERFLOW ? 1 : 0);
-    environment.count(
-        Coverage.FIELD_NOT_ABSENT,
-        isConditionMet && request.operation() == Operation.SET_IF_ABSENT ? 1 : 0);
-  }
-
-  private void checkRefusal(Write write, Reply reply) {
-    environment.count(Coverage.QUEUE_FULL, reply.status() == Status.QUEUE_FULL ? 1 : 0);
-    require(
-        --write.openAttemptCount > 0 || !write.isCommitted(),
-        "refused write applied",
-        "%s committed version %d, and its only open attempt got %s",
-        write,
-        write.version,
-        reply);
+  void raiseSiteFloor(Attempt attempt, long version) {
+    siteFloors.merge(new Scope(attempt.node.site, attempt.key), version, Math::max);
   }
 
   /** F8: a version that a rebuild has given up is no floor. */
-  private void requireAtLeast(String property, Key key, long version, long floor) {
+  void requireAtLeast(String property, Key key, long version, long floor) {
     require(
         version >= floor || timelines.getTimeline(key).isLost(floor),
         property,

@@ -177,7 +177,7 @@ class ScenarioTest extends ScriptedScenario {
       lastVersion = awaitVersion(update(0, KEY, "counter"));
     }
     SimulatedProcess leader = cluster.selectLeader(0).getProcess();
-    cluster.getLog(0).startOutage(process -> process == leader);
+    cluster.getLog(0).faults.startOutage(process -> process == leader);
 
     heal.run();
 

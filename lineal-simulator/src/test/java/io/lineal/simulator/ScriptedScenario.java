@@ -176,7 +176,10 @@ abstract class ScriptedScenario {
   void logMovesByReference() {
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       int ownSite = site;
-      cluster.getLog(site).omitChanges(change -> isMoveBetweenOtherSites(change, ownSite));
+      cluster
+          .getLog(site)
+          .converter
+          .omitChanges(change -> isMoveBetweenOtherSites(change, ownSite));
     }
   }
 

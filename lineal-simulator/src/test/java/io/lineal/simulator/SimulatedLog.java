@@ -4,7 +4,6 @@ import static io.lineal.simulator.EventLoop.MICROSECOND;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
-import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One site's partition log. It outlives the processes that connect to it. */
@@ -29,17 +27,15 @@ final class SimulatedLog {
   private static final long OPERATION_TIMEOUT = 2 * SECOND;
   private static final long RETRANSMISSION_DELAY = 100 * MILLISECOND;
 
+  final EntryConverter converter = new EntryConverter();
+  final QueueFaults faults;
+
   private final Environment environment;
   private final FaultRates rates;
   private final Consumer<byte[]> onCommit;
   private final Consumer<byte[]> onTrim;
   private final List<byte[]> entries = new ArrayList<>();
-  private final List<Predicate<SimulatedProcess>> outages = new ArrayList<>();
-  private final List<Silence> silences = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
-  private @Nullable Predicate<Change> omittedChanges;
-  private @Nullable Integer referenceSite;
-  private boolean usesFirstFormat;
   private long epoch;
   private long firstPosition = 1;
   private long trimPosition = 1;
@@ -52,14 +48,12 @@ final class SimulatedLog {
   private long fenceCheckCount;
   private long minReadLatencyNanos;
 
-  private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
+  private long maxLatencyNanos = 3 * MILLISECOND;
 
   /**
    * {@code onCommit} sees each entry at the moment from which it can no longer be lost, and {@code
    * onTrim} the last entry of each trimmed range.
    */
-  private long maxLatencyNanos = 3 * MILLISECOND;
-
   SimulatedLog(
       Environment environment,
       FaultRates rates,
@@ -68,6 +62,7 @@ final class SimulatedLog {
     this.onTrim = onTrim;
     this.environment = environment;
     this.rates = rates;
+    this.faults = new QueueFaults(environment);
     this.onCommit = onCommit;
   }
 
@@ -77,39 +72,6 @@ final class SimulatedLog {
 
   void setSpace(QueueSpace space) {
     this.space = space;
-  }
-
-  /** Stores later entries without the changes that {@code isOmitted} accepts. */
-  void omitChanges(Predicate<Change> isOmitted) {
-    omittedChanges = isOmitted;
-  }
-
-  /** Stores later entries in the format of release 0.1.0, until the returned action runs. */
-  Runnable useFirstFormat() {
-    usesFirstFormat = true;
-    return () -> {
-      usesFirstFormat = false;
-      omittedChanges = null;
-    };
-  }
-
-  /** B1: stores later entries as release 0.2.0 did at {@code site}, with imports by reference. */
-  void logImportsByReference(int site) {
-    referenceSite = site;
-  }
-
-  private byte[] convertEntry(byte[] entry) {
-    byte[] stored =
-        omittedChanges == null ? entry : OldEntries.removeChanges(entry, omittedChanges);
-    if (referenceSite != null) {
-      stored = OldEntries.removeImports(stored, referenceSite);
-    }
-    if (usesFirstFormat) {
-      return OldEntries.convertHeader(stored, OldEntries.FIRST_FORMAT_VERSION);
-    }
-    return referenceSite == null
-        ? stored
-        : OldEntries.convertHeader(stored, OldEntries.SECOND_FORMAT_VERSION);
   }
 
   PartitionLog connect(SimulatedProcess process) {
@@ -123,30 +85,17 @@ final class SimulatedLog {
 
       @Override
       public boolean isMajorityReachable() {
-        return !hasOutage(process) && !isSilent(process, SILENCE_DETECTION_DELAY);
+        return !faults.hasOutage(process) && !faults.isSilent(process, SILENCE_DETECTION_DELAY);
       }
 
       @Override
       public void probeTail(LongConsumer onTail) {
-        if (!hasOutage(process) && !isSilent(process, 0)) {
+        if (!faults.hasOutage(process) && !faults.isSilent(process, 0)) {
           long tail = entries.size();
           process.deliver(drawLatency(), () -> onTail.accept(tail));
         }
       }
     };
-  }
-
-  /** Fails every operation of the matching processes until the returned action runs. */
-  Runnable startOutage(Predicate<SimulatedProcess> affected) {
-    outages.add(affected);
-    return () -> outages.remove(affected);
-  }
-
-  /** Like {@link #startOutage}, but as with dropped packets, operations fail only by a timeout. */
-  Runnable startSilence(Predicate<SimulatedProcess> affected) {
-    Silence silence = new Silence(affected, environment.loop.getNanos());
-    silences.add(silence);
-    return () -> silences.remove(silence);
   }
 
   void setMaxLatency(long nanos) {
@@ -181,7 +130,7 @@ final class SimulatedLog {
   SimulatedLog createCopy() {
     SimulatedLog copy = new SimulatedLog(environment, rates, _ -> {}, _ -> {});
     copy.entries.addAll(entries);
-    copy.referenceSite = referenceSite;
+    converter.copyImportModeTo(copy.converter);
     copy.epoch = epoch;
     copy.firstPosition = firstPosition;
     copy.trimPosition = trimPosition;
@@ -191,7 +140,7 @@ final class SimulatedLog {
   /** Ends the log, whose processes have all exited. Nothing commits afterwards. */
   void destroy() {
     currentWriter = null;
-    outages.add(_ -> true);
+    var _ = faults.startOutage(_ -> true);
   }
 
   long getLastPosition() {
@@ -224,7 +173,7 @@ final class SimulatedLog {
       Consumer<PartitionLog.Writer> onOpened,
       Consumer<Exception> onFailure) {
     if (drawFailure(process)) {
-      long delayNanos = isSilent(process, 0) ? OPERATION_TIMEOUT : drawLatency();
+      long delayNanos = faults.isSilent(process, 0) ? OPERATION_TIMEOUT : drawLatency();
       process.deliver(delayNanos, () -> onFailure.accept(new IOException("open timed out")));
       return;
     }
@@ -270,17 +219,9 @@ final class SimulatedLog {
   }
 
   private boolean drawFailure(SimulatedProcess process) {
-    return hasOutage(process) || isSilent(process, 0) || environment.drawFault(rates.logFailure());
-  }
-
-  private boolean hasOutage(SimulatedProcess process) {
-    return outages.stream().anyMatch(outage -> outage.test(process));
-  }
-
-  private boolean isSilent(SimulatedProcess process, long minDurationNanos) {
-    long latestStartNanos = environment.loop.getNanos() - minDurationNanos;
-    return silences.stream()
-        .anyMatch(each -> each.startNanos <= latestStartNanos && each.affected.test(process));
+    return faults.hasOutage(process)
+        || faults.isSilent(process, 0)
+        || environment.drawFault(rates.logFailure());
   }
 
   private long drawLatency() {
@@ -356,7 +297,7 @@ final class SimulatedLog {
               && entry.length <= PartitionLog.MAX_ENTRY_BYTES,
           CONTRACT,
           "append exceeds the limit on uncommitted entries or on entry bytes");
-      uncommitted.add(convertEntry(entry));
+      uncommitted.add(converter.convertEntry(entry));
       long nanos = environment.loop.getNanos();
       lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);
@@ -444,7 +385,7 @@ final class SimulatedLog {
       if (failed) {
         return false;
       }
-      if (isSilent(process, 0) && !isSilent(process, OPERATION_TIMEOUT)) {
+      if (faults.isSilent(process, 0) && !faults.isSilent(process, OPERATION_TIMEOUT)) {
         environment.loop.schedule(RETRANSMISSION_DELAY, retry);
         return false;
       }

@@ -18,7 +18,6 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -39,6 +38,7 @@ final class SimulatedStore implements RecordStore {
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
   private final DiskDevice device;
+  private final PageReader pageReader;
   private final boolean reportsStalls;
   private final BiConsumer<Key, byte[]> onChange;
   private final byte @Nullable [] initialMetadata;
@@ -75,6 +75,7 @@ final class SimulatedStore implements RecordStore {
     this.rates = rates;
     this.process = process;
     this.disk = disk;
+    this.pageReader = new PageReader(environment, disk);
     this.device = device;
     this.reportsStalls = environment.random.nextBoolean();
     this.onChange = onChange;
@@ -323,7 +324,7 @@ final class SimulatedStore implements RecordStore {
   @Override
   public void scanFiles(
       FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
-    device.submitRead(() -> startScan(() -> readFilePage(from, filter), onPage));
+    device.submitRead(() -> startScan(() -> pageReader.readFilePage(from, filter), onPage));
   }
 
   @Override
@@ -333,7 +334,8 @@ final class SimulatedStore implements RecordStore {
       int maxBytes,
       MutationFilter filter,
       Consumer<ScanPage> onPage) {
-    device.submitRead(() -> startScan(() -> readPage(from, minAddress, maxBytes, filter), onPage));
+    device.submitRead(
+        () -> startScan(() -> pageReader.readPage(from, minAddress, maxBytes, filter), onPage));
   }
 
   /** Delays the pages that scans have read, until the returned action runs. */
@@ -410,56 +412,6 @@ final class SimulatedStore implements RecordStore {
           }
         };
     process.deliver(delayNanos, () -> device.submitWrite(() -> process.execute(finish)));
-  }
-
-  /** Examines one key, and sometimes finishes early. */
-  private FilePage readFilePage(FilePosition from, MutationFilter filter) {
-    Key key =
-        disk.getKeys().stream()
-            .filter(candidate -> disk.getAddress(candidate) >= from.address())
-            .min(Comparator.comparingLong(disk::getAddress))
-            .orElse(null);
-    if (key == null
-        || disk.getAddress(key) >= from.endAddress()
-        || RecordFormat.isDamaged(getValue(key), 0)
-        || environment.drawFault(0.1)) {
-      return new FilePage(List.of(), FilePosition.finishAt(from.address()));
-    }
-    environment.count(Coverage.COPY_IN_FILE_ORDER);
-    byte[] record = getValue(key).clone();
-    return new FilePage(
-        isAccepted(filter, record) ? List.of(new ScanPage.Entry(key, record)) : List.of(),
-        new FilePosition(
-            disk.getAddress(key) + 1, Math.min(from.endAddress(), 2 * disk.getChangeCount())));
-  }
-
-  private static boolean isAccepted(MutationFilter filter, byte[] record) {
-    return filter.accepts(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
-  }
-
-  /** Examines one to three keys, so that other changes interleave with a scan. */
-  private ScanPage readPage(
-      ScanPosition from, long minAddress, int maxBytes, MutationFilter filter) {
-    List<ScanPage.Entry> entries = new ArrayList<>();
-    int remainingKeyCount = environment.random.nextInt(1, 4);
-    long remainingBytes = maxBytes;
-    for (Key key : disk.getKeys()) {
-      int slotOrder = Integer.compare(key.getSlot(), from.slot());
-      if (slotOrder < 0
-          || disk.getAddress(key) < minAddress
-          || (slotOrder == 0 && Arrays.compareUnsigned(key.getBytes(), from.afterKey()) <= 0)) {
-        continue;
-      }
-      byte[] record = getValue(key);
-      if (isAccepted(filter, record)) {
-        entries.add(new ScanPage.Entry(key, record.clone()));
-        remainingBytes -= record.length;
-      }
-      if (--remainingKeyCount == 0 || remainingBytes <= 0) {
-        return new ScanPage(entries, ScanPosition.after(key));
-      }
-    }
-    return new ScanPage(entries, null);
   }
 
   private byte[] getValue(Key key) {

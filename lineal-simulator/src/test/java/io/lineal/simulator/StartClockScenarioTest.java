@@ -79,7 +79,9 @@ class StartClockScenarioTest extends ScriptedScenario {
   @Test
   void siteThatStartsAheadHidesNoRecordIfTheQueuesStartLater() {
     List<Runnable> outageEnds =
-        List.of(0, 1, 2).stream().map(site -> cluster.getLog(site).startOutage(_ -> true)).toList();
+        List.of(0, 1, 2).stream()
+            .map(site -> cluster.getLog(site).faults.startOutage(_ -> true))
+            .toList();
     restartCluster(Duration.ofSeconds(1), /* wrongSite= */ 1, YEAR_MILLIS);
     environment.loop.runFor(8 * SECOND);
     outageEnds.forEach(Runnable::run);

@@ -16,7 +16,6 @@ import io.lineal.core.format.Succession;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +44,7 @@ final class Timelines {
 
   private final Environment environment;
   private final InsertChecker insertChecker;
+  private final CommitChecker commitChecker;
   private final int siteCount;
   private final Map<Long, Write> writesById = new HashMap<>();
   private final Map<Key, Timeline> timelines = new TreeMap<>();
@@ -57,6 +57,7 @@ final class Timelines {
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
     this.insertChecker = new InsertChecker(environment);
+    this.commitChecker = new CommitChecker(environment, this, insertChecker);
     this.takeoverChecker = new TakeoverChecker(environment, this);
     this.expiryChecker = new ExpiryChecker(environment);
     this.purgeChecker = new PurgeChecker(environment, this);
@@ -453,19 +454,20 @@ final class Timelines {
       takeoverChecker.checkFirstWrite(mutation, previous);
     } else if (previous.released) {
       purgeChecker.checkInsert(mutation, previous);
-      checkInsert(mutation);
+      commitChecker.checkInsert(mutation);
     } else {
-      checkOrder(mutation, previous.version);
+      commitChecker.checkOrder(mutation, previous.version);
     }
     Write write = findWrite(mutation, previous);
     if (write == null) {
       if (!isInherited && !ExpiryChecker.isDelete(mutation, previous.version)) {
-        checkDrainMove(mutation, previous.version);
+        commitChecker.checkDrainMove(mutation, previous.version);
       }
     } else {
       environment.count(Coverage.WRITE_TO_INHERITED_RECORD, isInherited ? 1 : 0);
       require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
-      checkCommit(write, mutation, previous.released ? Version.NEVER_EXISTED : previous.version);
+      commitChecker.checkCommit(
+          write, mutation, previous.released ? Version.NEVER_EXISTED : previous.version);
       require(
           !write.request.hasPredecessor() || getWrite(write.request.predecessorId()).isCommitted(),
           "write passed its predecessor",
@@ -478,80 +480,12 @@ final class Timelines {
     environment.count(Coverage.MOVE, mutation.getNextMasterSite() == mutation.getOrigin() ? 0 : 1);
   }
 
-  private void checkOrder(Change mutation, Version previous) {
-    int site = mutation.getOrigin();
-    require(
-        previous.number() == 0
-            ? isFirstVersion(mutation.getVersion())
-            : mutation.getVersion() == previous.number() + 1 && site == previous.masterSite(),
-        "one write per version",
-        "site %d committed version %d of %s after %s",
-        site,
-        mutation.getVersion(),
-        mutation.getKey(),
-        previous);
-    if (previous.number() == 0) {
-      checkInsert(mutation);
-    }
-  }
-
-  private void checkInsert(Change mutation) {
-    int site = mutation.getOrigin();
-    insertChecker.checkInsert(
-        site, getMembership(site).insertTable(), mutation.getKey(), mutation.getSequence());
-  }
-
   /**
    * C5, G1: returns true if {@code version} is a first version plus an offset that a log has had.
    */
   boolean isFirstVersion(long version) {
     return versionOffsets.stream()
         .anyMatch(offset -> (version - offset) % Membership.VERSION_STEP == 1);
-  }
-
-  private void checkDrainMove(Change mutation, Version previous) {
-    require(
-        previous.number() > 0 && mutation.getNextMasterSite() != mutation.getOrigin(),
-        "unknown write",
-        "no client sent version %d of %s",
-        mutation.getVersion(),
-        mutation.getKey());
-    environment.count(Coverage.DRAIN_MOVE);
-  }
-
-  private static void checkCommit(Write write, Change mutation, Version previous) {
-    WriteRequest request = write.request;
-    int site = mutation.getOrigin();
-    require(
-        !write.isCommitted(), "at most once", "%s already has version %d", write, write.version);
-    require(write.openAttemptCount > 0, "refused write applied", "%s was refused", write);
-    require(
-        request.isConditionMet(previous.number(), previous.isPresent()),
-        "condition ignored",
-        "%s committed after %s",
-        write,
-        previous);
-    require(
-        previous.evaluateField(request) == Status.OK,
-        "field ignored",
-        "%s committed after %s",
-        write,
-        previous);
-    require(
-        request.masterSite() == WriteRequest.AUTOMATIC_MASTER
-            || request.masterSite() == mutation.getNextMasterSite(),
-        "wrong master",
-        "%s moved the record to site %d",
-        write,
-        mutation.getNextMasterSite());
-    long orderedMillis = mutation.getCommitTimeMillis() - Configuration.getWallOriginMillis(site);
-    require(
-        orderedMillis <= request.deadlineNanos() / MILLISECOND,
-        "ordered after the deadline",
-        "%s was ordered at %d ms; its deadline is %d ms",
-        write,
-        orderedMillis,
-        request.deadlineNanos() / MILLISECOND);
   }
 
   Timeline getTimeline(Key key) {

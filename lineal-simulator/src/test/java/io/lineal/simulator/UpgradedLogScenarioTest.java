@@ -23,12 +23,12 @@ class UpgradedLogScenarioTest extends ScriptedScenario {
   @BeforeEach
   void upgradeLogsWithAReference() {
     List<SimulatedLog> logs = UPGRADED_SITES.stream().map(cluster::getLog).toList();
-    List<Runnable> upgrades = logs.stream().map(SimulatedLog::useFirstFormat).toList();
+    List<Runnable> upgrades = logs.stream().map(log -> log.converter.useFirstFormat()).toList();
     insertKeyThrough(1);
-    logs.forEach(log -> log.omitChanges(Change::isMutation));
+    logs.forEach(log -> log.converter.omitChanges(Change::isMutation));
     version = awaitVersion(update(0, KEY, "password"));
     liveness.checkConvergence();
-    logs.forEach(log -> log.omitChanges(_ -> false));
+    logs.forEach(log -> log.converter.omitChanges(_ -> false));
     upgrades.forEach(Runnable::run);
     restartUpgradedSites();
     liveness.checkConvergence();

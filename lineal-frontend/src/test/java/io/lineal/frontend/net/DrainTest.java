@@ -64,7 +64,7 @@ final class DrainTest {
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       assertThat(idle.call("PING")).isEqualTo("+PONG");
       busy.send("*2\r\n$4\r\nECHO\r\n$50000\r\n" + "x".repeat(49_999));
-      await().atMost(TIMEOUT).until(() -> ConnectionLimitsTest.getBufferedBytes(node) > 0);
+      await().atMost(TIMEOUT).until(() -> LimitedNodeFixture.getBufferedBytes(node) > 0);
 
       Future<?> drain = startDrain(executor, node, Duration.ZERO);
       assertThat(idle.readToEnd()).isEmpty();
