@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 /** Sets, removes and lists the key prefixes that name their insert site, through any one site. */
 public final class PrefixAdmin {
   /** Twice the time for which a silent site still counts as reachable. */
-  private static final Duration CONFIRMATION_TIME = Duration.ofSeconds(3);
+  private static final Duration MIN_CONTACT_TIME = Duration.ofSeconds(3);
 
   private final LinealClient client;
   private final SiteNodes nodes;
@@ -188,7 +188,7 @@ public final class PrefixAdmin {
       }
       return !exists
           && (leaders.stream().allMatch(leader -> findMasterSite(leader) == client.getSite())
-              || System.nanoTime() - contactStartNanos > CONFIRMATION_TIME.toNanos());
+              || System.nanoTime() - contactStartNanos > MIN_CONTACT_TIME.toNanos());
     }
 
     private boolean reachesMaster(ReplicaStatus leader) {

@@ -25,7 +25,7 @@ public final class AliasCollector {
                 return steps.deleteEntry(alias, state.version());
               }
               return steps.isOverdue(state.entry())
-                  ? steps.fenceOwner(state).thenCompose(_ -> collectEntry(steps, alias))
+                  ? steps.invalidateClaim(state).thenCompose(_ -> collectEntry(steps, alias))
                   : completedFuture(false);
             });
   }

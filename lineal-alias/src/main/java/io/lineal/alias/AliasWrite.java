@@ -97,7 +97,7 @@ public final class AliasWrite {
                   case TAKEN ->
                       isLatest || write.condition() == WriteRequest.UNCONDITIONAL
                           ? rejectAsTaken(result.alias())
-                          : confirmTaken(result);
+                          : verifyTaken(result);
                   case STALE, BLOCKED -> restart();
                 });
   }
@@ -134,7 +134,7 @@ public final class AliasWrite {
   }
 
   /** A failed condition takes precedence over a taken alias. */
-  private CompletableFuture<Outcome> confirmTaken(Claims.Result result) {
+  private CompletableFuture<Outcome> verifyTaken(Claims.Result result) {
     return steps
         .readLatest(write.key())
         .thenCompose(

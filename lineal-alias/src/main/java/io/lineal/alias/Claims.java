@@ -124,7 +124,7 @@ final class Claims {
       return writeClaim(alias, baseRecord, entry.withClaim(claim), state.version());
     }
     return steps.isOverdue(entry)
-        ? steps.fenceOwner(state).thenCompose(_ -> inspectAndAcquire(alias, baseRecord))
+        ? steps.invalidateClaim(state).thenCompose(_ -> inspectAndAcquire(alias, baseRecord))
         : completedFuture(State.BLOCKED);
   }
 

@@ -120,7 +120,7 @@ record Steps(SiteRecords records, long deadlineNanos, int siteCount) {
    * I4: changes the base of a pending entry's owner, so that no write can meet its condition. An
    * absent owner becomes a record that has already expired, which no read shows.
    */
-  CompletableFuture<Boolean> fenceOwner(EntryState state) {
+  CompletableFuture<Boolean> invalidateClaim(EntryState state) {
     byte[] record = state.ownerRecord();
     if (Aliases.hasList(record)) {
       byte[] list = encodeList(new FieldsBuilder(), Aliases.listAliases(record));

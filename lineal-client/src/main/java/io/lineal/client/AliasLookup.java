@@ -25,7 +25,7 @@ final class AliasLookup extends GuardedFuture<Optional<VersionedRecord>> impleme
   private ReadOptions options;
 
   /** I6: a token lists records and no entries, so a local miss may be behind the session. */
-  private boolean confirmsMiss;
+  private boolean verifiesMiss;
 
   private boolean isReadingEntry;
 
@@ -34,7 +34,7 @@ final class AliasLookup extends GuardedFuture<Optional<VersionedRecord>> impleme
     this.options = options;
     this.session = session;
     entryKey = Aliases.createEntryKey(alias);
-    confirmsMiss =
+    verifiesMiss =
         session != null
             && options.level() != ReadLevel.ANY
             && options.level() != ReadLevel.LATEST
@@ -66,7 +66,7 @@ final class AliasLookup extends GuardedFuture<Optional<VersionedRecord>> impleme
   }
 
   private void handleEntry(VersionedRecord entry) {
-    confirmsMiss &= entry.getLevel() != ReadLevel.LATEST;
+    verifiesMiss &= entry.getLevel() != ReadLevel.LATEST;
     Key ownerKey = AliasEntry.findOwner(entry.getEncoding());
     if (ownerKey == null) {
       handleMiss();
@@ -95,8 +95,8 @@ final class AliasLookup extends GuardedFuture<Optional<VersionedRecord>> impleme
   }
 
   private void handleMiss() {
-    if (confirmsMiss) {
-      confirmsMiss = false;
+    if (verifiesMiss) {
+      verifiesMiss = false;
       options = options.withLevel(ReadLevel.LATEST);
       readEntry();
     } else {

@@ -317,9 +317,9 @@ final class Connection {
     } else if (frame instanceof WelcomeFrame welcome) {
       listener.checkWelcome(this, welcome);
       node = welcome.node();
-      // A connection to shard 0 is confirmed by its topology, which names the cluster.
+      // A connection to shard 0 is verified by its topology, which names the cluster.
       if (shard != 0) {
-        dialer.confirmAddress();
+        dialer.markAddressVerified();
       }
       addUnansweredProbes(-1);
       clock =
@@ -332,7 +332,7 @@ final class Connection {
       listener.onTopology(this, topology);
       siteUnreadable = !topology.hasReadableReplica();
       if (!siteUnreadable) {
-        dialer.confirmAddress();
+        dialer.markAddressVerified();
       }
     } else if (frame instanceof ErrorFrame error) {
       closeWithFailure(error.cause());

@@ -45,19 +45,19 @@ public final class Dialer {
   /**
    * Makes the next attempt use the last one's address. Call it once the peer's identity is known.
    */
-  public void confirmAddress() {
+  public void markAddressVerified() {
     Attempt attempt = lastAttempt;
     if (attempt != null) {
-      resolver.confirmAddress(target.host(), attempt.address());
+      resolver.markAddressVerified(target.host(), attempt.address());
       nextIndex.set(0);
     }
   }
 
-  /** Returns true if the last attempt used the target's only address, or its confirmed one. */
+  /** Returns true if the last attempt used the target's only address, or its verified one. */
   public boolean isAddressCertain() {
     Attempt attempt = lastAttempt;
     return attempt != null
-        && (!attempt.hasAlternatives() || resolver.isConfirmed(target.host(), attempt.address()));
+        && (!attempt.hasAlternatives() || resolver.isVerified(target.host(), attempt.address()));
   }
 
   /**

@@ -38,7 +38,7 @@ public final class HostResolver {
 
   private final Lookup lookup;
   private final Map<String, List<InetAddress>> lastAddresses = new ConcurrentHashMap<>();
-  private final Map<String, InetAddress> confirmedAddresses = new ConcurrentHashMap<>();
+  private final Map<String, InetAddress> verifiedAddresses = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups =
       new ConcurrentHashMap<>();
 
@@ -56,7 +56,7 @@ public final class HostResolver {
   }
 
   /**
-   * Returns all addresses of {@code host}, the confirmed one first, or fails with {@link
+   * Returns all addresses of {@code host}, the verified one first, or fails with {@link
    * UnknownHostException} as the cause. Each has {@code host} as its name, so {@link
    * InetAddress#getHostName} makes no reverse lookup.
    */
@@ -79,17 +79,17 @@ public final class HostResolver {
     return result.thenApply(
         addresses ->
             addresses.stream()
-                .sorted(Comparator.comparing(address -> !isConfirmed(host, address)))
+                .sorted(Comparator.comparing(address -> !isVerified(host, address)))
                 .toList());
   }
 
   /** Records that the expected peer has answered at {@code address} of {@code host}. */
-  public void confirmAddress(String host, InetAddress address) {
-    confirmedAddresses.put(host, address);
+  public void markAddressVerified(String host, InetAddress address) {
+    verifiedAddresses.put(host, address);
   }
 
-  boolean isConfirmed(String host, InetAddress address) {
-    return address.equals(confirmedAddresses.get(host));
+  boolean isVerified(String host, InetAddress address) {
+    return address.equals(verifiedAddresses.get(host));
   }
 
   /** Returns {@code address} with {@code name} as the result of {@link InetAddress#getHostName}. */

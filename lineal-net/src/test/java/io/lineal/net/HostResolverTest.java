@@ -61,13 +61,13 @@ final class HostResolverTest {
   }
 
   @Test
-  void dialerTriesEachAddressAndKeepsAConfirmedOne() {
+  void dialerTriesEachAddressAndKeepsAVerifiedOne() {
     setAddresses(FIRST, SECOND);
     Dialer dialer = new Dialer(resolver, new HostPort("node", 1));
 
     assertThat(dialer.resolveNextAddress().join().getAddress()).isEqualTo(FIRST);
     assertThat(dialer.resolveNextAddress().join().getAddress()).isEqualTo(SECOND);
-    dialer.confirmAddress();
+    dialer.markAddressVerified();
     assertThat(dialer.resolveNextAddress().join().getAddress()).isEqualTo(SECOND);
     assertThat(dialer.resolveNextAddress().join().getAddress()).isEqualTo(FIRST);
   }

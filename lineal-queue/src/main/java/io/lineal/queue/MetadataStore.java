@@ -229,7 +229,7 @@ final class MetadataStore implements AutoCloseable {
             session.markFailed(handle);
           } else if (answer.complete(new Answer<>(code, result))) {
             preferredIndex = index;
-            session.confirmAddress();
+            session.markAddressVerified();
           }
         });
     return true;

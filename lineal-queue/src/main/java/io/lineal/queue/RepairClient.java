@@ -182,7 +182,7 @@ final class RepairClient {
     for (InetAddress address : resolveAddresses()) {
       try {
         Response response = openResponse(new RepairConnection(node, address, tls), request);
-        HostResolver.SYSTEM.confirmAddress(node.host(), address);
+        HostResolver.SYSTEM.markAddressVerified(node.host(), address);
         return response;
       } catch (IOException e) {
         failure = failure instanceof QueueNodeIdentity.MismatchException ? failure : e;

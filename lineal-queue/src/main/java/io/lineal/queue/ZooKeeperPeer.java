@@ -110,7 +110,7 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     expected.checkMatch(
         QueueNodeIdentity.read(input), "address " + socket.getInetAddress().getHostAddress());
-    dialer.confirmAddress();
+    dialer.markAddressVerified();
     verifyDiskIds(socket, input);
   }
 

@@ -55,8 +55,8 @@ final class ZooKeeperSession implements AutoCloseable {
   }
 
   /** Records that the peer has answered a request, so that its address is tried first. */
-  void confirmAddress() {
-    dialer.confirmAddress();
+  void markAddressVerified() {
+    dialer.markAddressVerified();
   }
 
   /** A handle that has never connected reports its failure only to its requests. */
@@ -131,7 +131,7 @@ final class ZooKeeperSession implements AutoCloseable {
           .join();
     }
 
-    /** The peer's identity is not known yet, so this confirms no address. */
+    /** The peer's identity is not known yet, so this verifies no address. */
     @Override
     public void onConnected() {}
 

@@ -66,7 +66,7 @@ class AliasScenarioTest extends ScriptedScenario {
 
       assertThat(runWrite(1, write).status()).isEqualTo(Status.OK);
     }
-    assertThat(workload.resultCounts.get("fence")).isZero();
+    assertThat(workload.resultCounts.get("invalidation")).isZero();
   }
 
   /** A write that shares a crashed one's entry, and then fails, must not leave its own deadline. */
@@ -86,7 +86,7 @@ class AliasScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void racesOfSeveralAliasesHaveWinnersWithoutAFence() {
+  void racesOfSeveralAliasesHaveWinnersWithoutAnInvalidation() {
     List<String> aliases = AliasWorkload.ALIASES;
     for (int round = 0; round < 20; round++) {
       workload.checkRace(
@@ -99,7 +99,7 @@ class AliasScenarioTest extends ScriptedScenario {
               aliases));
       workload.deleteAllRecords();
     }
-    assertThat(workload.resultCounts.get("fence")).isZero();
+    assertThat(workload.resultCounts.get("invalidation")).isZero();
   }
 
   /** The record's master writes it 100 times a second, and the alias's writer is elsewhere. */

@@ -46,7 +46,7 @@ class AliasSimulationTest {
                 "UNKNOWN",
                 "found",
                 "not found",
-                "fence",
+                "invalidation",
                 "seeds with lost writes"))
         .allMatch(name -> resultCounts.getOrDefault(name, 0) > 0);
   }

@@ -302,18 +302,18 @@ final class AliasWorkload {
       @Override
       public CompletableFuture<Outcome> write(WriteRequest write) {
         boolean isRecord = KEYS.contains(write.key());
-        boolean isFence =
+        boolean isInvalidation =
             isRecord
                 && (write.expiry().millis() == 1
                     || write.expiry().equals(ExpiryChange.KEEP)
                     || (write.operation() == Operation.UPDATE
                         && FieldsFormat.getCount(write.fields(), 0) == 1
                         && ReservedField.ALIASES.isIn(write.fields(), 0)));
-        resultCounts.merge("fence", isFence ? 1 : 0, Integer::sum);
+        resultCounts.merge("invalidation", isInvalidation ? 1 : 0, Integer::sum);
         boolean dropsCondition =
             (write.condition() >= 0 || write.hasRevisionCondition())
                 && write.condition() < Long.MAX_VALUE
-                && !isFence
+                && !isInvalidation
                 && bug
                     == (isRecord
                         ? PlantedBug.UNCONDITIONAL_COMMIT

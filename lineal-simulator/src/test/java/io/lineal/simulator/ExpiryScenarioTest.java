@@ -192,7 +192,7 @@ class ExpiryScenarioTest extends ExpiryScenario {
   }
 
   @Test
-  void entriesAgeAtTheRealRateOnAnUnconfirmedClock() {
+  void entriesAgeAtTheRealRateOnAnUntrustedClock() {
     startTwoSites(/* wrongSite= */ 0, YEAR_MILLIS);
     insertExpiring(KEY, TTL_SECONDS);
     runSeconds(30);

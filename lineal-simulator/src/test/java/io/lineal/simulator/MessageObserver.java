@@ -31,7 +31,7 @@ final class MessageObserver {
       case Message.Forward forward -> checkForward(target, forward);
       case Message.ChangesReply reply ->
           environment.count(
-              reply.confirmed() ? Coverage.CONFIRMED_READ_BATCH : Coverage.REFUSED_READ_BATCH);
+              reply.validated() ? Coverage.VALIDATED_READ_BATCH : Coverage.REFUSED_READ_BATCH);
       case Message.Handover handover ->
           environment.count(
               handover.cause().concernsStore()

@@ -54,7 +54,7 @@ class MultiSiteScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void replicatedDeleteIsConfirmedDuringACut() {
+  void replicatedDeleteIsAcknowledgedDuringACut() {
     deleteAtSiteZero();
     environment.loop.runFor(SECOND);
     var _ = cutOffSiteZero();

@@ -171,7 +171,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void copyingSiteNeitherConfirmsWritesNorReceivesRecords() {
+  void copyingSiteNeitherAcknowledgesWritesNorReceivesRecords() {
     int site = addSiteThatKeepsCopying();
     stallStreams(Set.of(0), Set.of(1, 2));
 
@@ -224,7 +224,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void removalWaitsUntilConfirmedWritesAreAtTheOtherSites() {
+  void removalWaitsUntilAcknowledgedWritesAreAtTheOtherSites() {
     stallStreams(Set.of(0), Set.of(1));
     List<Status> statuses = submitMultiSiteWrite();
     waitUntil(() -> statuses.contains(Status.OK));
@@ -254,7 +254,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void leavingSiteConfirmsNoWrite() {
+  void leavingSiteAcknowledgesNoWrite() {
     startLeavingWithPausedStandby(0);
     int master = cluster.timelines.getMasterSite(KEY);
     stallStreams(Set.of(master), Set.of(1, 2));

@@ -27,7 +27,7 @@ class WrongClockScenarioTest extends ScriptedScenario {
   }
 
   @BeforeEach
-  void confirmClocks() {
+  void establishClockTrust() {
     liveness.checkConvergence();
     environment.loop.runFor(5 * SECOND);
     cluster.timelines.expiryChecker.setStepTolerance(2 * YEAR_MILLIS);
@@ -175,7 +175,7 @@ class WrongClockScenarioTest extends ScriptedScenario {
     List<Long> errorsMillis = new ArrayList<>();
     node.run(
         replica ->
-            errorsMillis.add(replica.readClocks().confirmedMillis() - environment.getTrueMillis()));
+            errorsMillis.add(replica.readClocks().trustedMillis() - environment.getTrueMillis()));
     waitUntil(() -> !errorsMillis.isEmpty());
     assertThat(errorsMillis.getFirst())
         .isBetween(-ExpiryClock.TOLERANCE_MILLIS, ExpiryClock.TOLERANCE_MILLIS);

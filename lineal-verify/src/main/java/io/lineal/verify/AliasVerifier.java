@@ -103,13 +103,13 @@ public final class AliasVerifier {
   /** Only an alias that seems lost at this site costs reads at {@code LATEST}. */
   private CompletableFuture<List<LostAlias>> verifyAlias(Key key, String alias) {
     return isOwner(key, alias, ReadOptions.ANY)
-        .thenCompose(isOwner -> isOwner ? completedFuture(List.of()) : confirmLoss(key, alias));
+        .thenCompose(isOwner -> isOwner ? completedFuture(List.of()) : verifyLoss(key, alias));
   }
 
   /**
    * The record must be unchanged around the read of the entry, or it may have dropped the alias.
    */
-  private CompletableFuture<List<LostAlias>> confirmLoss(Key key, String alias) {
+  private CompletableFuture<List<LostAlias>> verifyLoss(Key key, String alias) {
     return client
         .getAsync(key, ReadOptions.LATEST)
         .thenCompose(
@@ -129,14 +129,14 @@ public final class AliasVerifier {
         .thenCompose(
             after -> {
               if (after.getVersion() != before.getVersion()) {
-                return confirmLoss(key, alias);
+                return verifyLoss(key, alias);
               }
               return (repairs ? repairAlias(after, alias) : completedFuture(State.LOST))
                   .thenApply(state -> List.of(new LostAlias(key.toString(), alias, state)))
                   .exceptionallyCompose(
                       failure ->
                           LinealException.unwrap(failure) instanceof ConditionFailedException
-                              ? confirmLoss(key, alias)
+                              ? verifyLoss(key, alias)
                               : CompletableFuture.failedFuture(failure));
             });
   }

@@ -124,7 +124,9 @@ public record Member(
     return phase == Phase.FENCED || phase == Phase.TAKEN_OVER;
   }
 
-  /** Returns true until the site first serves. Until then it has ordered and confirmed no write. */
+  /**
+   * Returns true until the site first serves. Until then it has ordered and acknowledged no write.
+   */
   public boolean isNew() {
     return incarnation == 0 && (phase == Phase.JOINING || phase == Phase.COPYING);
   }

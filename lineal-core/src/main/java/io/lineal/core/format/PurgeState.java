@@ -8,12 +8,12 @@ import java.nio.ByteBuffer;
  * record starts, ends and completes a round, and the sets only grow, so two values merge in any
  * order.
  *
- * @param completed the last round that every site has confirmed
+ * @param completed the last round that every site has acknowledged
  * @param latest the open round, or else {@code completed}
  * @param prepared the sites that have checkpointed the open round's horizon
  * @param released the sites that have given their tombstones of that round to the insert records
  * @param releaseSequences for each of those sites, its last sequence at its release
- * @param confirmed the sites that have checkpointed that round's end
+ * @param acknowledged the sites that have checkpointed that round's end
  */
 public record PurgeState(
     PurgeRound completed,
@@ -21,7 +21,7 @@ public record PurgeState(
     SiteSet prepared,
     SiteSet released,
     SequenceVector releaseSequences,
-    SiteSet confirmed) {
+    SiteSet acknowledged) {
   public static final PurgeState NONE = create(PurgeRound.NONE, PurgeRound.NONE);
 
   private static PurgeState create(PurgeRound completed, PurgeRound latest) {
@@ -50,7 +50,7 @@ public record PurgeState(
       prepared.write(output);
       released.write(output);
       releaseSequences.write(output);
-      confirmed.write(output);
+      acknowledged.write(output);
     }
   }
 
@@ -113,13 +113,14 @@ public record PurgeState(
 
   public PurgeState withPrepared(int site) {
     return new PurgeState(
-        completed, latest, prepared.with(site), released, releaseSequences, confirmed);
+        completed, latest, prepared.with(site), released, releaseSequences, acknowledged);
   }
 
   public PurgeState withRelease(int site, long lastSequence) {
     SequenceVector sequences = releaseSequences.copy();
     sequences.set(site, lastSequence);
-    return new PurgeState(completed, latest, prepared, released.with(site), sequences, confirmed);
+    return new PurgeState(
+        completed, latest, prepared, released.with(site), sequences, acknowledged);
   }
 
   public PurgeState withEnd(SequenceVector cursor) {
@@ -130,12 +131,12 @@ public record PurgeState(
     PurgeRound round =
         new PurgeRound(
             latest.number(), latest.versionOffset(), latest.versionFloor(), latest.horizon(), end);
-    return new PurgeState(completed, round, prepared, released, releaseSequences, confirmed);
+    return new PurgeState(completed, round, prepared, released, releaseSequences, acknowledged);
   }
 
-  public PurgeState withConfirmed(int site) {
+  public PurgeState withAcknowledged(int site) {
     return new PurgeState(
-        completed, latest, prepared, released, releaseSequences, confirmed.with(site));
+        completed, latest, prepared, released, releaseSequences, acknowledged.with(site));
   }
 
   public PurgeState completeRound() {
@@ -150,7 +151,7 @@ public record PurgeState(
         || !released.containsAll(other.released)
         || !releaseSequences.covers(other.releaseSequences)
         || !latest.end().covers(other.latest.end())
-        || !confirmed.containsAll(other.confirmed);
+        || !acknowledged.containsAll(other.acknowledged);
   }
 
   PurgeState merge(PurgeState other) {
@@ -168,7 +169,7 @@ public record PurgeState(
         prepared.union(other.prepared),
         released.union(other.released),
         sequences,
-        confirmed.union(other.confirmed));
+        acknowledged.union(other.acknowledged));
   }
 
   /** Returns a number that grows when a round starts and when it completes. */

@@ -73,7 +73,7 @@ public final class SiteContacts {
   }
 
   void tick() {
-    confirmExpiryClock();
+    updateClockTrust();
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
       Message ping = new Message.Ping(toggleStartId(runtime.getNanos()));
@@ -129,12 +129,12 @@ public final class SiteContacts {
     inactiveSites = sites;
   }
 
-  private void confirmExpiryClock() {
+  private void updateClockTrust() {
     List<Integer> localNodes = runtime.getLocalNodes();
     int otherSiteCount = Integer.bitCount(selectSites(this::isActiveSite));
     runtime.expiryClock().setHasOtherSites(otherSiteCount > 0);
-    if (!runtime.expiryClock().isConfirmed() && localNodes.contains(runtime.settings().node())) {
-      runtime.expiryClock().confirmByMajority(otherSiteCount, localNodes.size() - 1);
+    if (!runtime.expiryClock().isTrusted() && localNodes.contains(runtime.settings().node())) {
+      runtime.expiryClock().trustMajorityTime(otherSiteCount, localNodes.size() - 1);
     }
   }
 

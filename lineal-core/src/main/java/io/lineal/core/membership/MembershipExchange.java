@@ -107,7 +107,7 @@ final class MembershipExchange {
   /**
    * F12: gives this log a new ID if it has lost entries that the sender has seen, so that the site
    * is {@code LOST} and the other sites ignore it. Returns true until that has committed, because
-   * the sender's cursor would seem to confirm multi-site writes (T5). A leader that is only
+   * the sender's cursor would seem to acknowledge multi-site writes (T5). A leader that is only
    * outdated has been fenced, and cannot commit.
    */
   private boolean abandonIfRolledBack(SiteStatus status) {
@@ -221,7 +221,7 @@ final class MembershipExchange {
   private void joinCluster(Member own) {
     if (membership.getPending().clusterId() != 0) {
       if (sites.stream().allMatch(site -> site.getMember().phase() == Phase.JOINING)) {
-        return; // No site can confirm that this log is the first of its site.
+        return; // No site can verify that this log is the first of its site.
       }
       adoptAgreedState();
     } else if (sites.stream().allMatch(site -> site.getSite() > runtime.getSite())) {
@@ -429,7 +429,7 @@ final class MembershipExchange {
   /**
    * Returns true if {@code incarnation} replaces this site's own. The statuses of a site that knows
    * of it must be ignored: its cursor for this origin is at the new base, and so would seem to
-   * confirm every multi-site write (T5).
+   * acknowledge every multi-site write (T5).
    */
   private boolean isRetiredBy(int incarnation) {
     Member own = membership.getOwnMember();

@@ -18,9 +18,9 @@ final class SiteRemoval {
 
   /**
    * One command to leave, and a vector that covers every multi-site write that this site has
-   * confirmed (T5).
+   * acknowledged (T5).
    */
-  private record Departure(Membership membership, SequenceVector confirmed) {}
+  private record Departure(Membership membership, SequenceVector acknowledged) {}
 
   SiteRemoval(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
@@ -48,7 +48,8 @@ final class SiteRemoval {
   void tick() {
     Member own = membership.getOwnMember();
     Membership committed = membership.getCommitted();
-    // Wait until LEAVING has committed. Until then, the other sites count this site's confirmations
+    // Wait until LEAVING has committed. Until then, the other sites count this site's
+    // acknowledgements
     // of multi-site writes.
     if (!own.isLeaving()
         || !committed.equals(membership.getPending())
@@ -84,7 +85,7 @@ final class SiteRemoval {
     return departure != null
         && site.isReachable()
         && membership.getPending().getMember(site.getSite()).isServing()
-        && site.getStatus().cursor().covers(departure.confirmed())
-        && site.getStatus().durableSequence() >= departure.confirmed().get(ownSite);
+        && site.getStatus().cursor().covers(departure.acknowledged())
+        && site.getStatus().durableSequence() >= departure.acknowledged().get(ownSite);
   }
 }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * each site    prepares             once it has had the horizon for the retention, and checkpointed it
  * each site    releases             once all have prepared
  * coordinator  logs the end         once all have released
- * each site    confirms             once it has checkpointed the end
- * coordinator  completes the round  once all have confirmed
+ * each site    acknowledges         once it has checkpointed the end
+ * coordinator  completes the round  once all have acknowledged
  * </pre>
  */
 final class TombstonePurge {
@@ -96,10 +96,10 @@ final class TombstonePurge {
           ? purge.withEnd(replica.state().getProgress().cursor())
           : purge;
     }
-    if (!purge.confirmed().contains(ownSite)) {
-      return replication.isCheckpointed(round.end()) ? purge.withConfirmed(ownSite) : purge;
+    if (!purge.acknowledged().contains(ownSite)) {
+      return replication.isCheckpointed(round.end()) ? purge.withAcknowledged(ownSite) : purge;
     }
-    if (!isCoordinator() || !purge.confirmed().containsAll(sites)) {
+    if (!isCoordinator() || !purge.acknowledged().containsAll(sites)) {
       return purge;
     }
     LOGGER.info(

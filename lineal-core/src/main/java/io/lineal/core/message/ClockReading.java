@@ -4,9 +4,9 @@ package io.lineal.core.message;
  * E4: one replica's clocks, as it reports them to its peers.
  *
  * @param wallMillis its wall clock, or {@link #UNKNOWN} while that awaits its time daemon
- * @param confirmedMillis its expiry clock, or {@link #UNKNOWN} while that is unconfirmed
+ * @param trustedMillis its expiry clock, or {@link #UNKNOWN} while that is untrusted
  * @param deletionLimitMillis its deletion limit (E6), or {@link #UNKNOWN}
  */
-public record ClockReading(long wallMillis, long confirmedMillis, long deletionLimitMillis) {
+public record ClockReading(long wallMillis, long trustedMillis, long deletionLimitMillis) {
   public static final long UNKNOWN = 0;
 }

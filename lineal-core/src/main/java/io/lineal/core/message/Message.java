@@ -296,7 +296,7 @@ public sealed interface Message {
   /**
    * The reply of {@code site} to a {@link ChangesRequest}.
    *
-   * @param confirmed false for a refusal, whose further components are 0 or empty
+   * @param validated false for a refusal, whose further components are 0 or empty
    * @param lagging S6: true if the stream to the receiver is behind
    * @param masterMillis E3: the sender's expiry clock
    * @param keyHashes four bytes for each mutation that it has ordered after {@code startSequence}
@@ -305,7 +305,7 @@ public sealed interface Message {
       int site,
       long senderEpoch,
       long round,
-      boolean confirmed,
+      boolean validated,
       boolean lagging,
       long membershipHash,
       long masterMillis,

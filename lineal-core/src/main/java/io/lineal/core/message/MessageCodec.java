@@ -125,7 +125,7 @@ public final class MessageCodec {
       }
       case Message.ChangesReply reply -> {
         output.putByte(CHANGES_REPLY).putByte(reply.site()).putLong(reply.senderEpoch());
-        output.putLong(reply.round()).putBoolean(reply.confirmed()).putBoolean(reply.lagging());
+        output.putLong(reply.round()).putBoolean(reply.validated()).putBoolean(reply.lagging());
         output.putLong(reply.membershipHash()).putLong(reply.masterMillis());
         output.putLong(reply.startSequence()).putSized(reply.keyHashes());
       }
@@ -143,7 +143,7 @@ public final class MessageCodec {
               .putByte(pong.site())
               .putLong(pong.pingToken())
               .putLong(pong.clocks().wallMillis())
-              .putLong(pong.clocks().confirmedMillis())
+              .putLong(pong.clocks().trustedMillis())
               .putLong(pong.clocks().deletionLimitMillis());
       case Candidacy candidacy ->
           output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());

@@ -73,7 +73,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         checkSite(pong.site());
         checkRange("wallMillis", pong.clocks().wallMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
         checkRange(
-            "confirmedMillis", pong.clocks().confirmedMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
+            "trustedMillis", pong.clocks().trustedMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
         checkRange(
             "deletionLimitMillis",
             pong.clocks().deletionLimitMillis(),

@@ -9,8 +9,8 @@ import java.time.Duration;
 /**
  * E6: a time that has passed even if every wall clock is wrong. Entries and checkpoints carry it
  * from one process to the next, and it advances only with the uptime: up to twice as fast on a
- * confirmed clock. No start can therefore make it jump. After an outage of the whole cluster it
- * lags, for an hour at most once the clock is confirmed.
+ * trusted clock. No start can therefore make it jump. After an outage of the whole cluster it lags,
+ * for an hour at most once the clock is trusted.
  */
 final class DeletionLimit {
   /** The operator's time to correct clocks that were all ahead at the start. */
@@ -20,7 +20,7 @@ final class DeletionLimit {
   private long limitMillis = UNKNOWN;
   private long limitUptimeMillis;
 
-  /** True if the limit started at an unconfirmed clock, which no other process may rely on. */
+  /** True if the limit started at an untrusted clock, which no other process may rely on. */
   private boolean provisional;
 
   boolean isKnown() {
@@ -38,9 +38,9 @@ final class DeletionLimit {
   }
 
   /** Starts the limit of a log that has none. */
-  void startAt(long clockMillis, boolean isConfirmed, long uptimeMillis) {
+  void startAt(long clockMillis, boolean isTrusted, long uptimeMillis) {
     raiseTo(clockMillis, uptimeMillis);
-    provisional = !isConfirmed;
+    provisional = !isTrusted;
   }
 
   /** Returns the limit if it advances at {@code rate} times the uptime. It must be known. */
@@ -58,19 +58,18 @@ final class DeletionLimit {
     }
   }
 
-  /** Advances towards {@code clockMillis} if that is confirmed, and otherwise by the uptime. */
-  void follow(long clockMillis, boolean isConfirmed, long uptimeMillis) {
+  /** Advances towards {@code clockMillis} if that is trusted, and otherwise by the uptime. */
+  void follow(long clockMillis, boolean isTrusted, long uptimeMillis) {
     if (!isKnown()) {
       return;
     }
     long maxMillis = extrapolate(uptimeMillis, MAX_RATE);
-    if (!isConfirmed || clockMillis <= maxMillis) {
+    if (!isTrusted || clockMillis <= maxMillis) {
       lagStartUptimeMillis = uptimeMillis;
     }
-    if (isConfirmed && provisional) {
-      startAt(
-          clockMillis, /* isConfirmed= */ true, uptimeMillis); // Its clock may have been behind.
-    } else if (isConfirmed) {
+    if (isTrusted && provisional) {
+      startAt(clockMillis, /* isTrusted= */ true, uptimeMillis); // Its clock may have been behind.
+    } else if (isTrusted) {
       limitMillis =
           uptimeMillis - lagStartUptimeMillis > MAX_LAG_DURATION_MILLIS
               ? clockMillis

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * of the replica's and its peers' clocks differs from that. By itself it never runs faster than
  * twice the monotonic clock, so even a step of every wall clock deletes nothing at once.
  *
- * <p>A new clock is <em>unconfirmed</em>, until it has adopted a peer's confirmed one or most sites
+ * <p>A new clock is <em>untrusted</em>, until it has adopted a peer's trusted one or most sites
  * agree on the time. A wall clock that awaits its time daemon has no vote.
  */
 public final class ExpiryClock {
@@ -27,7 +27,7 @@ public final class ExpiryClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryClock.class);
   private static final double MIN_RATE = 0.9;
 
-  /** How long a majority of wall clocks waits for a peer that may have a confirmed clock. */
+  /** How long a majority of wall clocks waits for a peer that may have a trusted clock. */
   private static final long PEER_WAIT_MILLIS = Duration.ofSeconds(5).toMillis();
 
   /** The time for another site's status (1 s if it is steady), the next ping, and its pong. */
@@ -50,7 +50,7 @@ public final class ExpiryClock {
 
   private long tickUptimeMillis;
   private long peerWaitEndMillis = PEER_WAIT_MILLIS;
-  private boolean confirmed;
+  private boolean trusted;
   private boolean reportedDifference;
   private boolean hasOtherSites;
   private boolean wasAwaitingSync;
@@ -79,7 +79,7 @@ public final class ExpiryClock {
   public long getLatestMillis() {
     long medianMillis = computeUpperMedian();
     long latestMillis = Math.max(medianMillis, getSlewedMillis() - TOLERANCE_MILLIS);
-    if (confirmed || !deletionLimit.isKnown()) {
+    if (trusted || !deletionLimit.isKnown()) {
       return latestMillis;
     }
     long passedMillis = deletionLimit.extrapolate(getUptimeMillis(), /* rate= */ 1);
@@ -93,24 +93,24 @@ public final class ExpiryClock {
    * ClockReading#UNKNOWN}. A leader has read its log, so if that had no limit, it starts one.
    */
   public long getDeletionLimitMillis() {
-    if (!deletionLimit.isKnown() && (confirmed || getUptimeMillis() >= PEER_WAIT_MILLIS)) {
+    if (!deletionLimit.isKnown() && (trusted || getUptimeMillis() >= PEER_WAIT_MILLIS)) {
       // The slewed time omits a backward step, after which the limit would lag for an hour.
-      long startMillis = confirmed ? getSlewedMillis() : getEarliestMillis();
-      deletionLimit.startAt(startMillis, confirmed, getUptimeMillis());
+      long startMillis = trusted ? getSlewedMillis() : getEarliestMillis();
+      deletionLimit.startAt(startMillis, trusted, getUptimeMillis());
     }
-    int rate = confirmed ? MAX_RATE : 1;
+    int rate = trusted ? MAX_RATE : 1;
     return deletionLimit.isKnown()
         ? limitStep(getEarliestMillis(), deletionLimit.extrapolate(getUptimeMillis(), rate))
         : UNKNOWN;
   }
 
   /**
-   * E6: returns true if a request may have a record with {@code expiryMillis} deleted. An
-   * unconfirmed clock can be wrong about how long the outage was, but has measured the time since.
-   * A wall clock that awaits its time daemon does not even tell which records the start preceded.
+   * E6: returns true if a request may have a record with {@code expiryMillis} deleted. An untrusted
+   * clock can be wrong about how long the outage was, but has measured the time since. A wall clock
+   * that awaits its time daemon does not even tell which records the start preceded.
    */
   public boolean mayDeleteOnRequest(long expiryMillis) {
-    return confirmed
+    return trusted
         || (expiryMillis > startWallMillis && !scheduler.isWallClockAwaitingSync())
         || expiryMillis <= getDeletionLimitMillis();
   }
@@ -123,7 +123,7 @@ public final class ExpiryClock {
   public boolean keepsRecordOnRead(long expiryMillis) {
     long nowMillis = getEarliestMillis();
     long limitMillis = getDeletionLimitMillis();
-    return confirmed
+    return trusted
         && nowMillis - limitMillis > MAX_RESTART_LAG_MILLIS
         && expiryMillis > limitMillis
         && expiryMillis <= nowMillis - getUptimeMillis();
@@ -134,7 +134,7 @@ public final class ExpiryClock {
    * between entries for real time (T1).
    */
   public long getEntryMillis() {
-    return confirmed
+    return trusted
         ? computeLowerMedian()
         : Math.max(computeLowerMedian(), deletionLimit.getMillis());
   }
@@ -153,13 +153,13 @@ public final class ExpiryClock {
     this.hasOtherSites = hasOtherSites;
   }
 
-  public boolean isConfirmed() {
-    return confirmed;
+  public boolean isTrusted() {
+    return trusted;
   }
 
   /** E4: returns true while a new clock awaits the peers' readings, which may contradict it. */
   public boolean isAwaitingPeers() {
-    return !confirmed && getUptimeMillis() < peerWaitEndMillis;
+    return !trusted && getUptimeMillis() < peerWaitEndMillis;
   }
 
   /** Runs in each tick until the replica is readable, which can take longer than the peer wait. */
@@ -170,7 +170,7 @@ public final class ExpiryClock {
   public ClockReading createReading() {
     return new ClockReading(
         scheduler.isWallClockAwaitingSync() ? UNKNOWN : scheduler.getExpiryWallMillis(),
-        confirmed ? getSlewedMillis() : UNKNOWN,
+        trusted ? getSlewedMillis() : UNKNOWN,
         getStoredLimitMillis());
   }
 
@@ -188,11 +188,11 @@ public final class ExpiryClock {
     peers.addReading(isLocal, peer, reading, uptimeMillis);
     peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis);
     addStoredLimit(reading.deletionLimitMillis());
-    peers.findConfirmedOffset().ifPresent(offset -> followPeer(uptimeMillis + offset));
+    peers.findTrustedOffset().ifPresent(offset -> followPeer(uptimeMillis + offset));
   }
 
   /**
-   * A new clock adopts {@code peerMillis}. A confirmed one that has missed some time, as in a
+   * A new clock adopts {@code peerMillis}. A trusted one that has missed some time, as in a
    * suspension, steps as far as both that and its wall clock, or the median, vouch for.
    */
   private void followPeer(long peerMillis) {
@@ -202,23 +202,23 @@ public final class ExpiryClock {
         Math.clamp(
             ownMillis, Math.min(peerMillis, medianMillis), Math.max(peerMillis, medianMillis));
     long reachedMillis = Math.min(peerMillis, scheduler.getExpiryWallMillis());
-    if (!confirmed) {
-      confirmTime(peerMillis);
+    if (!trusted) {
+      trustTime(peerMillis);
     } else if (reachedMillis > ownMillis + TOLERANCE_MILLIS) {
       peers.clear(); // The uptime has missed the same time as this clock.
-      confirmTime(reachedMillis);
+      trustTime(reachedMillis);
     } else if (!PeerClocks.isNear(agreedMillis, ownMillis)) {
-      confirmTime(agreedMillis);
+      trustTime(agreedMillis);
     }
   }
 
   /**
-   * Confirms a time on which most sites agree, or most replicas if there is only one site. Of two
-   * medians, it confirms the upper if the log shows that the lower is wrong.
+   * Trusts a time on which most sites agree, or most replicas if there is only one site. Of two
+   * medians, it trusts the upper if the log shows that the lower is wrong.
    */
-  public void confirmByMajority(int otherSiteCount, int localPeerCount) {
+  public void trustMajorityTime(int otherSiteCount, int localPeerCount) {
     long uptimeMillis = getUptimeMillis();
-    if (confirmed
+    if (trusted
         || (peers.getPeerCount() < otherSiteCount + localPeerCount
             && uptimeMillis < PEER_WAIT_MILLIS)) {
       return;
@@ -233,13 +233,13 @@ public final class ExpiryClock {
                 ? 1
                 : 0);
     if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
-      // E5: a step that no peer and no time daemon confirms is slewed.
-      confirmTime(
+      // E5: a step that no peer and no time daemon supports is slewed.
+      trustTime(
           agreeingPeerCount > 0 || wasAwaitingSync
               ? medianMillis
               : Math.max(getEarliestMillis(), getSlewedMillis()));
     } else if (isBehindLimit(medianMillis) && !isBehindLimit(computeUpperMedian())) {
-      confirmTime(computeUpperMedian());
+      trustTime(computeUpperMedian());
     }
   }
 
@@ -248,8 +248,8 @@ public final class ExpiryClock {
         && millis < getStoredLimitMillis() - MAX_BEHIND_LIMIT_MILLIS;
   }
 
-  private void confirmTime(long millis) {
-    confirmed = true;
+  private void trustTime(long millis) {
+    trusted = true;
     slewedMillis = millis;
     tickUptimeMillis = getUptimeMillis();
   }
@@ -258,7 +258,7 @@ public final class ExpiryClock {
     long elapsedMillis = getUptimeMillis() - tickUptimeMillis;
     long medianMillis = computeLowerMedian();
     boolean isAwaitingSync = scheduler.isWallClockAwaitingSync();
-    if (!confirmed && (isAwaitingSync || wasAwaitingSync)) {
+    if (!trusted && (isAwaitingSync || wasAwaitingSync)) {
       // The time so far is from a wall clock without a vote, so there is nothing to slew from.
       slewedMillis = medianMillis - elapsedMillis;
     }
@@ -269,8 +269,8 @@ public final class ExpiryClock {
             slewedMillis + (long) (MIN_RATE * elapsedMillis),
             slewedMillis + MAX_RATE * elapsedMillis);
     tickUptimeMillis += elapsedMillis;
-    deletionLimit.follow(slewedMillis, confirmed, tickUptimeMillis);
-    if (!confirmed) {
+    deletionLimit.follow(slewedMillis, trusted, tickUptimeMillis);
+    if (!trusted) {
       // A wall clock that was behind at the start may be corrected up to the limit at once.
       slewedMillis = Math.max(slewedMillis, Math.min(medianMillis, deletionLimit.getMillis()));
     }
@@ -314,16 +314,16 @@ public final class ExpiryClock {
     return computeMedian(Long.MAX_VALUE);
   }
 
-  /** Of two medians, a confirmed clock takes the time so far, and another {@code boundMillis}. */
+  /** Of two medians, a trusted clock takes the time so far, and another {@code boundMillis}. */
   private long computeMedian(long boundMillis) {
-    if (confirmed && hasOtherSites && !peers.hasReadOtherSite()) {
+    if (trusted && hasOtherSites && !peers.hasReadOtherSite()) {
       // After a start during a cut, only the adopted time has the other sites' votes in it. The
       // wall clocks of this site may all be wrong.
       long wallMillis = scheduler.getExpiryWallMillis();
       return PeerClocks.isNear(wallMillis, getSlewedMillis()) ? wallMillis : getSlewedMillis();
     }
     return peers.computeMedian(
-        confirmed ? getSlewedMillis() : boundMillis, getOwnVoteMillis(), getUptimeMillis());
+        trusted ? getSlewedMillis() : boundMillis, getOwnVoteMillis(), getUptimeMillis());
   }
 
   /** Returns the wall clock or, while that has no vote, a time that changes no median. */
@@ -335,6 +335,6 @@ public final class ExpiryClock {
     if (offset.isPresent()) {
       return getUptimeMillis() + offset.getAsLong();
     }
-    return confirmed ? getSlewedMillis() : scheduler.getExpiryWallMillis();
+    return trusted ? getSlewedMillis() : scheduler.getExpiryWallMillis();
   }
 }

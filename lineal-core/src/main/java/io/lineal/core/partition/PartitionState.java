@@ -230,7 +230,9 @@ public final class PartitionState {
     return lastCommitTimeMillis[origin];
   }
 
-  /** T5: returns how many mutations this process has applied whose master awaits confirmation. */
+  /**
+   * T5: returns how many mutations this process has applied whose master awaits acknowledgement.
+   */
   public long getMultiSiteCount() {
     return multiSiteCount;
   }

@@ -96,19 +96,19 @@ final class PeerClocks {
         : OptionalLong.of(offsets[(offsets.length - 1) / 2]);
   }
 
-  /** Returns the latest of the peers' confirmed expiry clocks, minus the uptime. */
-  OptionalLong findConfirmedOffset() {
+  /** Returns the latest of the peers' trusted expiry clocks, minus the uptime. */
+  OptionalLong findTrustedOffset() {
     long offset =
-        Math.max(findConfirmedOffset(samplesByOtherSite), findConfirmedOffset(samplesByLocalNode));
+        Math.max(findTrustedOffset(samplesByOtherSite), findTrustedOffset(samplesByLocalNode));
     return offset == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(offset);
   }
 
   /** Runs for every status, so it uses no stream. Returns {@code Long.MIN_VALUE} for none. */
-  private static long findConfirmedOffset(Map<Integer, Sample> samples) {
+  private static long findTrustedOffset(Map<Integer, Sample> samples) {
     long offset = Long.MIN_VALUE;
     for (Sample sample : samples.values()) {
-      if (sample.reading.confirmedMillis() != ClockReading.UNKNOWN) {
-        offset = Math.max(offset, sample.reading.confirmedMillis() - sample.uptimeMillis);
+      if (sample.reading.trustedMillis() != ClockReading.UNKNOWN) {
+        offset = Math.max(offset, sample.reading.trustedMillis() - sample.uptimeMillis);
       }
     }
     return offset;

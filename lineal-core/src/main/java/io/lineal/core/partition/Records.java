@@ -293,7 +293,7 @@ public final class Records {
         && change.hasDerivation()
         && isDerivedFrom(change, peekHeader(handle))
         && RecordFormat.isPresent(peekHeader(handle), 0)
-        && !isConfirmedDelta(handle, change)) {
+        && !isVerifiedDelta(handle, change)) {
       byte[] record = deriveRecord(key, copyRecord(handle), change);
       store.put(key, record, 0, record.length);
     } else if (change.getKind() != Change.Kind.DELTA) {
@@ -348,7 +348,7 @@ public final class Records {
   }
 
   /** C10: returns true for an increment whose sum this replica shares, which a patch can apply. */
-  private boolean isConfirmedDelta(long handle, Change change) {
+  private boolean isVerifiedDelta(long handle, Change change) {
     return change.getKind() == Change.Kind.DELTA
         && change.getDerivation().hasSum(peekRecord(handle), change.getResult());
   }

@@ -111,7 +111,7 @@ public final class RemoteSite implements SourceSite {
    * Returns true if the site counts for a multi-site write (T5). One that is new, leaving or
    * inactive does not, because its data may be gone when a rebuild needs it.
    */
-  public boolean confirmsWrites() {
+  public boolean acknowledgesWrites() {
     return !getMember().isNew() && !getMember().isLeaving() && getMember().isActive();
   }
 

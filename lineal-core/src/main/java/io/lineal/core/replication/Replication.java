@@ -47,7 +47,7 @@ public final class Replication {
   private final ReferenceRelogger relogger;
   private final MembershipView membership;
   private final WatermarkClock watermarkClock;
-  private long confirmedMultiSiteCount;
+  private long acknowledgedMultiSiteCount;
 
   public Replication(
       ReplicaView replica,
@@ -230,7 +230,7 @@ public final class Replication {
         || getSites().stream()
             .anyMatch(
                 site ->
-                    site.confirmsWrites()
+                    site.acknowledgesWrites()
                         && site.getStatus().checkpointed().covers(origin, baseSequence));
   }
 
@@ -380,13 +380,15 @@ public final class Replication {
     importer.importChanges();
   }
 
-  /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
+  /**
+   * Exports what has been applied, and acknowledges multi-site writes without waiting for a tick.
+   */
   public void handleEntryApplied() {
     for (RemoteSite site : sites) {
       streamsBySite.get(site.getSite()).sendMutations();
     }
-    if (confirmedMultiSiteCount != replica.state().getMultiSiteCount()) {
-      confirmedMultiSiteCount = replica.state().getMultiSiteCount();
+    if (acknowledgedMultiSiteCount != replica.state().getMultiSiteCount()) {
+      acknowledgedMultiSiteCount = replica.state().getMultiSiteCount();
       sites.forEach(this::sendStatus);
     }
     importer.importChanges();

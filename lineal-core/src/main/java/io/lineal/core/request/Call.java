@@ -39,7 +39,7 @@ final class Call extends IntrusiveList.Node<Call> {
   /** C9: true once {@link RecordChecker} has admitted this write. */
   boolean isRecordChecked;
 
-  /** C9: true if a majority has confirmed the disputed record, so this write repairs the others. */
+  /** C9: true if a majority has verified the disputed record, so this write repairs the others. */
   boolean repairsReplicas;
 
   /** E1: true for a delete of an expired record that no request waits for. */
@@ -167,8 +167,8 @@ final class Call extends IntrusiveList.Node<Call> {
     confirmedVersion = version;
   }
 
-  void confirmByBatch(CallProgress.BatchConfirmation confirmation) {
-    progress = confirmation;
+  void validateByBatch(CallProgress.BatchValidation validation) {
+    progress = validation;
   }
 
   /** Returns true if a remote master has confirmed only an older version than {@code version}. */

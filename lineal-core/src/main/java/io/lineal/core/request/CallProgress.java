@@ -30,7 +30,7 @@ sealed interface CallProgress {
    * R7: this site has applied every mutation of the key that {@code site} had ordered when the read
    * arrived. {@code masterMillis} is that site's expiry clock.
    */
-  record BatchConfirmation(int site, long membershipHash, long masterMillis)
+  record BatchValidation(int site, long membershipHash, long masterMillis)
       implements CallProgress {}
 
   /**

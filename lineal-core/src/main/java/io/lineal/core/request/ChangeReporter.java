@@ -66,14 +66,14 @@ final class ChangeReporter {
   }
 
   void handleRequest(int node, ChangesRequest request) {
-    if (mayConfirm(request)) {
+    if (mayValidate(request)) {
       fenceChecker.addWaiter(() -> runtime.send(node, createReply(request)));
     } else {
       runtime.send(node, createRefusal(request));
     }
   }
 
-  private boolean mayConfirm(ChangesRequest request) {
+  private boolean mayValidate(ChangesRequest request) {
     return request.receiverEpoch() == replication.getEpoch()
         && request.senderEpoch() >= replication.getSite(request.site()).getEpoch()
         && request.cursor().get(runtime.getSite()) <= getOrderedSequence()
@@ -84,7 +84,7 @@ final class ChangeReporter {
   }
 
   private ChangesReply createReply(ChangesRequest request) {
-    if (!mayConfirm(request)) {
+    if (!mayValidate(request)) {
       return createRefusal(request);
     }
     long membershipHash = membershipHasher.getHash();
@@ -109,7 +109,7 @@ final class ChangeReporter {
         runtime.getSite(),
         request.senderEpoch(),
         request.round(),
-        /* confirmed= */ true,
+        /* validated= */ true,
         replication.isLagging(request.site()),
         membershipHash,
         runtime.expiryClock().getEarliestMillis(),

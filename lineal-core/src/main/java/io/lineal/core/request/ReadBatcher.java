@@ -12,7 +12,7 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
-import io.lineal.core.request.CallProgress.BatchConfirmation;
+import io.lineal.core.request.CallProgress.BatchValidation;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R7: confirms the {@code LATEST} reads of another site's records with one request per batch.
+ * R7: validates the {@code LATEST} reads of another site's records with one request per batch.
  *
  * <p>Only the site that a version names can order the next one. So the local record is the latest
  * if that site has ordered no mutation of its key beyond the local cursor. Whenever that cannot be
@@ -52,7 +52,7 @@ final class ReadBatcher {
 
   private record Batch(long round, long attemptNumber, long sentNanos, List<Call> reads) {}
 
-  /** A confirmed read whose key has a mutation that this site has not applied. */
+  /** A validated read whose key has a mutation that this site has not applied. */
   private record ImportWaiter(Call read, int site, long sequence, long dueNanos) {}
 
   /** What this leader has asked one other site, and learned from it. */
@@ -68,8 +68,8 @@ final class ReadBatcher {
 
     long lastProbeNanos;
 
-    /** Null unless the last reply makes it likely that the next one confirms its batch. */
-    @Nullable BatchConfirmation lastConfirmation;
+    /** Null unless the last reply makes it likely that the next one validates its batch. */
+    @Nullable BatchValidation lastValidation;
 
     Master(int site, long firstRound, long lastProbeNanos) {
       this.site = site;
@@ -99,7 +99,7 @@ final class ReadBatcher {
 
   /**
    * Suspends the {@code LATEST} read {@code call} until its batch ends, or returns false. A read
-   * joins one batch at most. It is then routed again, with a {@link BatchConfirmation} or without.
+   * joins one batch at most. It is then routed again, with a {@link BatchValidation} or without.
    */
   boolean tryAddRead(Call call, long handle) {
     int site = RecordFormat.getMasterSite(replica.records().peekHeader(handle), 0);
@@ -112,7 +112,7 @@ final class ReadBatcher {
       return false;
     }
     Master master = getMaster(site);
-    if (!expectsConfirmation(master)) {
+    if (!expectsValidation(master)) {
       sendProbeIfDue(master);
       return false;
     }
@@ -128,15 +128,15 @@ final class ReadBatcher {
     return true;
   }
 
-  /** Returns true if the record at {@code handle} answers a read that has {@code confirmation}. */
-  boolean isLatest(BatchConfirmation confirmation, Key key, long handle) {
+  /** Returns true if the record at {@code handle} answers a read that has {@code validation}. */
+  boolean isLatest(BatchValidation validation, Key key, long handle) {
     Records records = replica.records();
-    return confirmation.membershipHash() == membershipHasher.getHash()
-        && isOrderedBy(confirmation.site(), key, handle)
+    return validation.membershipHash() == membershipHasher.getHash()
+        && isOrderedBy(validation.site(), key, handle)
         // E3: an expired record is answered only after the master has deleted it.
         && (!RecordFormat.hasExpiry(records.peekHeader(handle), 0)
             || RecordFormat.getExpiryMillis(records.peekRecord(handle), 0)
-                > Math.max(confirmation.masterMillis(), runtime.expiryClock().getEarliestMillis()));
+                > Math.max(validation.masterMillis(), runtime.expiryClock().getEarliestMillis()));
   }
 
   /** Returns true if a later version than that at {@code handle} must be a mutation of the site. */
@@ -166,9 +166,9 @@ final class ReadBatcher {
   }
 
   /** A read in a refused batch takes a second round trip. S6: only a forward can bring a copy. */
-  private boolean expectsConfirmation(Master master) {
-    return master.lastConfirmation != null
-        && master.lastConfirmation.membershipHash() == membershipHasher.getHash()
+  private boolean expectsValidation(Master master) {
+    return master.lastValidation != null
+        && master.lastValidation.membershipHash() == membershipHasher.getHash()
         && getCursor().covers(master.site, master.orderedKeys.getStartSequence())
         && !replication.isBehind(master.site);
   }
@@ -236,26 +236,25 @@ final class ReadBatcher {
         || Long.compareUnsigned(master.lastRound - reply.round(), master.sentBatches.size()) >= 0) {
       return;
     }
-    BatchConfirmation confirmation = null;
-    if (reply.confirmed()) {
+    BatchValidation validation = null;
+    if (reply.validated()) {
       master.orderedKeys.addEncoded(
           reply.startSequence(), reply.keyHashes(), getCursor().get(master.site));
-      confirmation =
-          new BatchConfirmation(master.site, reply.membershipHash(), reply.masterMillis());
+      validation = new BatchValidation(master.site, reply.membershipHash(), reply.masterMillis());
     }
-    master.lastConfirmation = reply.lagging() ? null : confirmation;
+    master.lastValidation = reply.lagging() ? null : validation;
     while (!master.sentBatches.isEmpty()
         && reply.round() - master.sentBatches.getFirst().round() >= 0) {
       List<Call> reads = master.sentBatches.removeFirst().reads();
-      if (confirmation == null) {
+      if (validation == null) {
         reads.forEach(calls::resume);
       } else {
-        confirmReads(master, reads, confirmation);
+        validateReads(master, reads, validation);
       }
     }
   }
 
-  private void confirmReads(Master master, List<Call> reads, BatchConfirmation confirmation) {
+  private void validateReads(Master master, List<Call> reads, BatchValidation validation) {
     long[] keyHashes = new long[reads.size()];
     for (int index = 0; index < keyHashes.length; index++) {
       keyHashes[index] = reads.get(index).getKey().getHash();
@@ -264,7 +263,7 @@ final class ReadBatcher {
     long clusterId = state.getMembership().clusterId();
     long coveredSequence = getCursor().get(master.site);
     for (Call read : reads) {
-      read.confirmByBatch(confirmation);
+      read.validateByBatch(validation);
       int hash = RecentKeys.computeHash(read.getKey(), clusterId);
       long sequence = master.orderedKeys.findLastChange(hash, coveredSequence);
       if (sequence == coveredSequence) {
@@ -325,7 +324,7 @@ final class ReadBatcher {
 
   /** The site's next leader gives the sequences that did not commit to other mutations. */
   private static void forgetReplies(Master master) {
-    master.lastConfirmation = null;
+    master.lastValidation = null;
     master.orderedKeys.restartAfter(0);
   }
 }

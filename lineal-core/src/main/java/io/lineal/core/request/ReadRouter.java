@@ -4,7 +4,7 @@ import io.lineal.core.log.Leadership;
 import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
-import io.lineal.core.request.CallProgress.BatchConfirmation;
+import io.lineal.core.request.CallProgress.BatchValidation;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.WaitCause;
@@ -58,12 +58,12 @@ final class ReadRouter {
         && records.isExpired(handle)) {
       call.revokeConfirmation(); // E3: the master has not tested the expiry time of this version.
     }
-    if (call.getProgress() instanceof BatchConfirmation confirmation
-        && !(hasVersion && batcher.isLatest(confirmation, read.key(), handle))) {
+    if (call.getProgress() instanceof BatchValidation validation
+        && !(hasVersion && batcher.isLatest(validation, read.key(), handle))) {
       call.revokeConfirmation();
     }
     if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
-        || call.getProgress() instanceof BatchConfirmation
+        || call.getProgress() instanceof BatchValidation
         || (read.level() != ReadLevel.LATEST && hasVersion && masters.isForwarded(call))) {
       replier.replyWithRecord(call, handle);
     } else if (read.level() != ReadLevel.LATEST && hasVersion) {

@@ -132,7 +132,7 @@ final class RecordChecker {
   }
 
   /**
-   * Returns true if {@code call} may build on its record, which no replica has to confirm or can.
+   * Returns true if {@code call} may build on its record, which no replica has to verify or can.
    * Otherwise the call is routed again or refused later.
    *
    * @param mayAskOtherSite true if, without a standby, the call may wait for another site

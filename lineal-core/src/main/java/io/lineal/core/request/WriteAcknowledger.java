@@ -76,8 +76,8 @@ final class WriteAcknowledger {
         || isReplicated(write, rejection.header())) {
       calls.reply(
           call, rejection.status(), rejection.tag(), rejection.header(), RecordFormat.HEADER_BYTES);
-    } else if (lacksConfirmingSites(write)) {
-      failUnconfirmable(call);
+    } else if (lacksAcknowledgingSites(write)) {
+      failForLackOfSites(call);
     } else {
       call.setLocalRejection(rejection);
       calls.watchSites(call);
@@ -91,25 +91,25 @@ final class WriteAcknowledger {
     long siteCount =
         1
             + replication.getSites().stream()
-                .filter(site -> site.confirmsWrites() && site.hasApplied(origin, sequence))
+                .filter(site -> site.acknowledgesWrites() && site.hasApplied(origin, sequence))
                 .count();
     return siteCount >= write.siteCount();
   }
 
-  boolean lacksConfirmingSites(WriteRequest write) {
+  boolean lacksAcknowledgingSites(WriteRequest write) {
     return write.siteCount() > 1
-        && selectSites(/* canConfirm= */ true).size() < write.siteCount() - 1;
+        && selectSites(/* canAcknowledge= */ true).size() < write.siteCount() - 1;
   }
 
-  void failUnconfirmable(Call call) {
-    calls.failUnreachable(call, selectSites(/* canConfirm= */ false));
+  void failForLackOfSites(Call call) {
+    calls.failUnreachable(call, selectSites(/* canAcknowledge= */ false));
   }
 
-  /** Returns the other sites that can confirm a write now, or those that cannot. */
-  private SiteSet selectSites(boolean canConfirm) {
+  /** Returns the other sites that can acknowledge a write now, or those that cannot. */
+  private SiteSet selectSites(boolean canAcknowledge) {
     return SiteSet.of(
         replication.getSites().stream()
-            .filter(site -> canConfirm == (site.isReachable() && !site.getMember().isLeaving()))
+            .filter(site -> canAcknowledge == (site.isReachable() && !site.getMember().isLeaving()))
             .map(RemoteSite::getSite)
             .toList());
   }

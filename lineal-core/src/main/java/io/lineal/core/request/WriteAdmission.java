@@ -199,8 +199,8 @@ final class WriteAdmission {
       calls.failOverloaded(call, OverloadCause.HOT_KEY);
     } else if (replication.isLogFull()) {
       calls.fail(call, Status.QUEUE_FULL);
-    } else if (acknowledger.lacksConfirmingSites(write)) {
-      acknowledger.failUnconfirmable(call);
+    } else if (acknowledger.lacksAcknowledgingSites(write)) {
+      acknowledger.failForLackOfSites(call);
     } else if (movesExplicitly && !canMoveTo(write.masterSite())) {
       calls.failUnreachable(call, SiteSet.EMPTY.with(write.masterSite()));
     } else {

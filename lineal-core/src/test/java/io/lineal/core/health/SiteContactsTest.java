@@ -48,7 +48,7 @@ class SiteContactsTest {
   }
 
   @Test
-  void clockThatNoPeerConfirmsStartsADeletionLimit() {
+  void clockThatNoPeerTrustsStartsADeletionLimit() {
     ReplicaProcess process = new ReplicaProcess(0x1111_2222_3333_4444L);
     assertThat(process.expiryClock.getDeletionLimitMillis()).isEqualTo(ClockReading.UNKNOWN);
 
@@ -58,15 +58,15 @@ class SiteContactsTest {
   }
 
   @Test
-  void clocksWithOppositeToleratedErrorsConfirmEachOther() {
+  void clocksWithOppositeToleratedErrorsTrustEachOther() {
     ExpiryClock clock = new ReplicaProcess(0x1111_2222_3333_4444L).expiryClock;
     ClockReading reading =
         new ClockReading(WALL_MILLIS - 3000, ClockReading.UNKNOWN, ClockReading.UNKNOWN);
 
     clock.addReading(/* isLocal= */ false, 1, reading, /* requestNanos= */ 0);
-    clock.confirmByMajority(/* otherSiteCount= */ 1, /* localPeerCount= */ 0);
+    clock.trustMajorityTime(/* otherSiteCount= */ 1, /* localPeerCount= */ 0);
 
-    assertThat(clock.isConfirmed()).isTrue();
+    assertThat(clock.isTrusted()).isTrue();
   }
 
   @Test

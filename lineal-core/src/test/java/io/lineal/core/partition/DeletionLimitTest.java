@@ -11,19 +11,19 @@ final class DeletionLimitTest {
   private final DeletionLimit limit = new DeletionLimit();
 
   @Test
-  void provisionalLimitStartsAgainAtTheConfirmedClock() {
-    limit.startAt(BEHIND_MILLIS, /* isConfirmed= */ false, /* uptimeMillis= */ 5000);
+  void provisionalLimitStartsAgainAtTheTrustedClock() {
+    limit.startAt(BEHIND_MILLIS, /* isTrusted= */ false, /* uptimeMillis= */ 5000);
 
-    limit.follow(TRUE_MILLIS, /* isConfirmed= */ true, /* uptimeMillis= */ 6000);
+    limit.follow(TRUE_MILLIS, /* isTrusted= */ true, /* uptimeMillis= */ 6000);
 
     assertThat(limit.getStoredMillis()).isEqualTo(TRUE_MILLIS);
   }
 
   @Test
-  void storedLimitDoesNotJumpToTheConfirmedClock() {
+  void storedLimitDoesNotJumpToTheTrustedClock() {
     limit.raiseTo(BEHIND_MILLIS, /* uptimeMillis= */ 5000);
 
-    limit.follow(TRUE_MILLIS, /* isConfirmed= */ true, /* uptimeMillis= */ 6000);
+    limit.follow(TRUE_MILLIS, /* isTrusted= */ true, /* uptimeMillis= */ 6000);
 
     assertThat(limit.getStoredMillis()).isEqualTo(BEHIND_MILLIS + 2000);
   }

@@ -29,7 +29,7 @@ public interface Network {
     void send(LedgerMessage message);
 
     /** Reports that the address of this connection has led to the expected node. */
-    void confirmIdentity();
+    void markIdentityVerified();
 
     /** No event follows. */
     void close(String cause);

@@ -159,7 +159,7 @@ final class NodeLink implements Network.Listener {
       spaceReport = SpaceReport.INITIAL;
       state = State.VERIFIED;
       silentTicks = 0;
-      requireNonNull(connection).confirmIdentity();
+      requireNonNull(connection).markIdentityVerified();
       listener.handleLinkChange(this);
     } else {
       close("expected " + expected + ", but the address leads to " + message);

@@ -198,8 +198,8 @@ public final class SocketNetwork implements Network {
     }
 
     @Override
-    public void confirmIdentity() {
-      target.dialer().confirmAddress();
+    public void markIdentityVerified() {
+      target.dialer().markAddressVerified();
       if (!target.loggedCauses().isEmpty()) {
         LOG.info("Connected to queue node {}", target.dialer().getTarget());
         target.loggedCauses().clear();

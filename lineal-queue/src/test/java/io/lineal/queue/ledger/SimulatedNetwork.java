@@ -278,7 +278,7 @@ final class SimulatedNetwork implements Network, PacedLoop {
     }
 
     @Override
-    public void confirmIdentity() {}
+    public void markIdentityVerified() {}
 
     @Override
     public void close(String cause) {

@@ -127,7 +127,7 @@ final class PeerLink implements OutboundConnection.Listener {
     if (!loggedFailure.isEmpty()) {
       LOG.info("The {} link to {} is restored", lane, target.name());
     }
-    dialer.confirmAddress();
+    dialer.markAddressVerified();
     established = true;
     loggedFailure = "";
     backoffNanos = 0;

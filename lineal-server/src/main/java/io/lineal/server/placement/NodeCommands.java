@@ -99,7 +99,7 @@ public final class NodeCommands {
 
   /**
    * Removes site {@code id} from the placement. That cannot be undone, so a readable or copying
-   * replica must confirm that the site has left.
+   * replica must acknowledge that the site has left.
    */
   private void unregisterSite(int id) throws IOException {
     if (id == site) {

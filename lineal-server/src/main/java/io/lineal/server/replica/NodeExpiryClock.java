@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The expiry clock of a node's replicas, for its other threads. */
 public final class NodeExpiryClock {
-  /** The last confirmed time minus the monotonic clock, which no step of the wall clock changes. */
+  /** The last trusted time minus the monotonic clock, which no step of the wall clock changes. */
   private volatile @Nullable Long offsetMillis;
 
-  void publishTime(long confirmedMillis) {
-    if (confirmedMillis != ClockReading.UNKNOWN) {
-      offsetMillis = confirmedMillis - getMonotonicMillis();
+  void publishTime(long trustedMillis) {
+    if (trustedMillis != ClockReading.UNKNOWN) {
+      offsetMillis = trustedMillis - getMonotonicMillis();
     }
   }
 

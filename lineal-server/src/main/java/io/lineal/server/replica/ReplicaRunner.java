@@ -368,7 +368,7 @@ public final class ReplicaRunner {
   }
 
   private void publishExpiryTime() {
-    environment.expiryClock().publishTime(replica.readClocks().confirmedMillis());
+    environment.expiryClock().publishTime(replica.readClocks().trustedMillis());
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishExpiryTime);
   }
 

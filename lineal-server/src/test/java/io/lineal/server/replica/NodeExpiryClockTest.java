@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 
 final class NodeExpiryClockTest {
   @Test
-  void followsTheLastConfirmedTimeInsteadOfTheWallClock() {
+  void followsTheLastTrustedTimeInsteadOfTheWallClock() {
     NodeExpiryClock clock = new NodeExpiryClock();
-    long confirmedMillis = System.currentTimeMillis() - Duration.ofDays(1).toMillis();
+    long trustedMillis = System.currentTimeMillis() - Duration.ofDays(1).toMillis();
 
-    clock.publishTime(confirmedMillis);
+    clock.publishTime(trustedMillis);
     clock.publishTime(ClockReading.UNKNOWN);
 
-    assertThat(clock.getMillis()).isCloseTo(confirmedMillis, within(60_000L));
+    assertThat(clock.getMillis()).isCloseTo(trustedMillis, within(60_000L));
   }
 }

@@ -240,7 +240,7 @@ public record RestoreAdmin(Admin admin) {
   boolean tryReachPhase(RestorePhase phase) throws IOException, InterruptedException {
     ReplicaCommand command = createCommand(phase);
     var _ = callAllNodes(node -> admin.runCommandAsync(node, command));
-    long confirmedCount =
+    long acknowledgedCount =
         fetchConditions().stream()
             .filter(
                 condition ->
@@ -248,7 +248,7 @@ public record RestoreAdmin(Admin admin) {
                         || (condition.restorePhase() == phase
                             && condition.awaitedSites().isEmpty()))
             .count();
-    return confirmedCount == admin.getPartitionCount();
+    return acknowledgedCount == admin.getPartitionCount();
   }
 
   private static ReplicaCommand createCommand(RestorePhase phase) {
