@@ -167,7 +167,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
   /** Returns the name by which a {@link MembershipReport} knows {@code node}. */
   public static String getMemberName(NodeConfig node) {
     return node instanceof QueueNodeConfig queue
-        ? QueueAddresses.convertNode(queue).getBookieId()
+        ? QueueAddresses.convertNode(queue).getQueueNodeId()
         : node.name();
   }
 

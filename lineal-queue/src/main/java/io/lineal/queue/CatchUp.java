@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * F5: at every start, before its bookie or its ZooKeeper peer listens, a node copies the entries,
- * fences and ZooKeeper history of its peers, until {@link CatchUpRule} is satisfied.
+ * F5: at every start, before its ledger server or its ZooKeeper peer listens, a node copies the
+ * entries, fences and ZooKeeper history of its peers, until {@link CatchUpRule} is satisfied.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -39,7 +39,7 @@ final class CatchUp {
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
-  private final String bookieId;
+  private final String queueNodeId;
   private final List<String> mismatches = new ArrayList<>();
   private volatile ZooKeeperHistory ownHistory = ZooKeeperHistory.EMPTY;
   private volatile QueueMembership membership;
@@ -76,7 +76,7 @@ final class CatchUp {
       directory.markUnverified();
     }
     loadOwnHistory();
-    bookieId = settings.getAddress().getBookieId();
+    queueNodeId = settings.getAddress().getQueueNodeId();
     membership = selectMembership(ownHistory);
   }
 
@@ -193,17 +193,17 @@ final class CatchUp {
   private void exchangeDiskIds(List<Peer> peers, QueueMetadata metadata) throws IOException {
     long registeredId = 0;
     for (Peer peer : peers) {
-      registeredId = Math.max(registeredId, peer.status().getDiskId(bookieId));
+      registeredId = Math.max(registeredId, peer.status().getDiskId(queueNodeId));
       disks.registerDisks(peer.status().diskIds());
     }
     if (registeredId > disks.getOwnId()) {
       hasRenewedDiskId = false;
       if (directory.getState() == DiskState.ORIGINAL) {
-        LOG.warn("Another disk has served as queue node {} since this one", bookieId);
+        LOG.warn("Another disk has served as queue node {} since this one", queueNodeId);
         directory.markCopied();
       }
       if (directory.getState() == DiskState.COPIED && isLaterDiskRunning()) {
-        throw new DiskRegistry.SupersededException(bookieId);
+        throw new DiskRegistry.SupersededException(queueNodeId);
       }
     }
     // A disk that cannot finish its catch-up must not supersede one that could serve.
@@ -222,7 +222,7 @@ final class CatchUp {
    */
   private boolean isLaterDiskRunning() {
     return fetchStatusAtOwnAddress()
-        .filter(status -> status.getDiskId(bookieId) > disks.getOwnId())
+        .filter(status -> status.getDiskId(queueNodeId) > disks.getOwnId())
         .isPresent();
   }
 
@@ -238,33 +238,33 @@ final class CatchUp {
     if (fetchStatusAtOwnAddress()
         .filter(status -> status.diskState() == DiskState.CURRENT)
         .isPresent()) {
-      throw new DiskRegistry.SupersededException(bookieId);
+      throw new DiskRegistry.SupersededException(queueNodeId);
     }
     StartClaim claim = starts.createOwnClaim();
     List<String> unreachedIds =
         membership.listAddresses().stream()
-            .map(QueueNodeAddress::getBookieId)
-            .filter(peerId -> !peerId.equals(bookieId) && !states.containsKey(peerId))
+            .map(QueueNodeAddress::getQueueNodeId)
+            .filter(peerId -> !peerId.equals(queueNodeId) && !states.containsKey(peerId))
             .toList();
     Map<String, DiskState> acceptors = new TreeMap<>();
     StartClaim.Verdict verdict = StartClaim.Verdict.ACCEPTED;
     for (QueueNodeAddress address : membership.listAddresses()) {
-      DiskState state = states.get(address.getBookieId());
+      DiskState state = states.get(address.getQueueNodeId());
       if (state != null && verdict == StartClaim.Verdict.ACCEPTED) {
         try {
           verdict =
               new RepairClient(address, getSite(), settings.tls()).claimStart(claim, unreachedIds);
-          acceptors.put(address.getBookieId(), state);
+          acceptors.put(address.getQueueNodeId(), state);
         } catch (IOException e) {
-          LOG.debug("Cannot claim this start at queue node {}", address.getBookieId(), e);
+          LOG.debug("Cannot claim this start at queue node {}", address.getQueueNodeId(), e);
         }
       }
     }
     return switch (verdict) {
       case ACCEPTED -> mayServe(metadata, acceptors);
-      case SERVING -> throw new DiskRegistry.SupersededException(bookieId);
+      case SERVING -> throw new DiskRegistry.SupersededException(queueNodeId);
       case DIVERGED -> {
-        LOG.warn("A clone of this disk has started as queue node {} since this one", bookieId);
+        LOG.warn("A clone of this disk has started as queue node {} since this one", queueNodeId);
         directory.markCopied();
         yield false;
       }
@@ -287,7 +287,7 @@ final class CatchUp {
   private void registerOwnDisk(Peer peer) {
     RepairClient client = new RepairClient(peer.address(), getSite(), settings.tls());
     try {
-      client.registerDisk(bookieId, disks.getOwnId());
+      client.registerDisk(queueNodeId, disks.getOwnId());
     } catch (IOException e) {
       LOG.debug("Cannot register this disk with queue node {}", client, e);
     }
@@ -295,9 +295,9 @@ final class CatchUp {
 
   /** Returns false if the peer's disk is superseded, or its status precedes this disk's new ID. */
   private boolean hasCurrentDiskIds(Peer peer) {
-    String peerId = peer.address().getBookieId();
+    String peerId = peer.address().getQueueNodeId();
     return peer.status().getDiskId(peerId) >= disks.getDiskId(peerId)
-        && (!hasRenewedDiskId || peer.status().getDiskId(bookieId) == disks.getOwnId());
+        && (!hasRenewedDiskId || peer.status().getDiskId(queueNodeId) == disks.getOwnId());
   }
 
   private SiteIdentity getSite() {
@@ -313,10 +313,10 @@ final class CatchUp {
         .orElseGet(this::getSite);
   }
 
-  /** Returns the states by bookie ID. */
+  /** Returns the states by queue node ID. */
   private static Map<String, DiskState> getDiskStates(List<Peer> peers) {
     Map<String, DiskState> states = new TreeMap<>();
-    peers.forEach(peer -> states.put(peer.address().getBookieId(), peer.status().diskState()));
+    peers.forEach(peer -> states.put(peer.address().getQueueNodeId(), peer.status().diskState()));
     return states;
   }
 
@@ -330,11 +330,11 @@ final class CatchUp {
       return false;
     }
     List<String> voters =
-        membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList();
-    Set<List<String>> quorums = new HashSet<>(metadata.listEnsembles(bookieId));
-    if (voters.contains(bookieId)) {
+        membership.listVoters().stream().map(voter -> voter.address().getQueueNodeId()).toList();
+    Set<List<String>> quorums = new HashSet<>(metadata.listEnsembles(queueNodeId));
+    if (voters.contains(queueNodeId)) {
       quorums.add(voters);
-    } else if (membership.findMember(bookieId).isEmpty()
+    } else if (membership.findMember(queueNodeId).isEmpty()
         || !CatchUpRule.isHistoryKnown(voters.size(), selectStates(voters, states))) {
       return false;
     }
@@ -352,8 +352,8 @@ final class CatchUp {
 
   private void logCause(Map<String, DiskState> peerStates, Optional<Long> unknownLedgerId) {
     mismatches.forEach(mismatch -> LOG.warn("Ignoring a queue node: {}", mismatch));
-    if (membership.findMember(bookieId).isEmpty()) {
-      LOG.warn("Not serving: {} is not a member of the site. Run 'lineal node add'.", bookieId);
+    if (membership.findMember(queueNodeId).isEmpty()) {
+      LOG.warn("Not serving: {} is not a member of the site. Run 'lineal node add'.", queueNodeId);
       return;
     }
     unknownLedgerId.ifPresent(
@@ -384,13 +384,13 @@ final class CatchUp {
     List<Peer> peers = new ArrayList<>();
     for (QueueNodeAddress address : addresses) {
       try {
-        if (!address.getBookieId().equals(bookieId)) {
+        if (!address.getQueueNodeId().equals(queueNodeId)) {
           peers.add(queryPeer(address));
         }
       } catch (QueueNodeIdentity.MismatchException e) {
         mismatches.add(String.valueOf(e.getMessage()));
       } catch (IOException e) {
-        LOG.debug("Cannot query queue node {}", address.getBookieId(), e);
+        LOG.debug("Cannot query queue node {}", address.getQueueNodeId(), e);
       }
     }
     return peers;
@@ -409,8 +409,8 @@ final class CatchUp {
           peer + " holds " + site + "; expected " + getSite());
     }
     if (directory.getState() == DiskState.ORIGINAL
-        && status.getDiskId(bookieId) == disks.getOwnId()
-        && status.observedProgress().getOrDefault(bookieId, 0L) > initialProgress) {
+        && status.getDiskId(queueNodeId) == disks.getOwnId()
+        && status.observedProgress().getOrDefault(queueNodeId, 0L) > initialProgress) {
       LOG.warn("The disk was rolled back: queue node {} has seen later writes here", peer);
       directory.markCopied();
     }
@@ -448,7 +448,7 @@ final class CatchUp {
             client.copyMissing(
                 peer.status()
                     .inventory()
-                    .selectEntries(partition -> metadata.isHolder(bookieId, partition)),
+                    .selectEntries(partition -> metadata.isHolder(queueNodeId, partition)),
                 store);
         if (copiedCount > 0) {
           LOG.info("Copied {} entries from queue node {}", copiedCount, client);

@@ -25,23 +25,23 @@ final class DiskRegistry {
   static final class SupersededException extends IOException {
     private static final long serialVersionUID = 1;
 
-    SupersededException(String bookieId) {
+    SupersededException(String queueNodeId) {
       super(
           "another process has registered its disk as queue node "
-              + bookieId
+              + queueNodeId
               + "; run only one of them");
     }
   }
 
   private final Path file;
-  private final String ownBookieId;
+  private final String ownQueueNodeId;
   private final boolean damaged;
   private volatile boolean unreadable;
   private Consumer<Map<String, Long>> listener = _ -> {};
   private volatile Map<String, Long> diskIds = Map.of();
 
-  DiskRegistry(Path directory, String ownBookieId) throws IOException {
-    this.ownBookieId = ownBookieId;
+  DiskRegistry(Path directory, String ownQueueNodeId) throws IOException {
+    this.ownQueueNodeId = ownQueueNodeId;
     file = directory.resolve("disks");
     damaged = Files.exists(file) && !tryLoad();
   }
@@ -75,17 +75,17 @@ final class DiskRegistry {
     unreadable = false;
   }
 
-  /** Returns the IDs by bookie ID. The result is the same instance until an ID changes. */
+  /** Returns the IDs by queue node ID. The result is the same instance until an ID changes. */
   Map<String, Long> getDiskIds() {
     return diskIds;
   }
 
   long getOwnId() {
-    return getDiskId(ownBookieId);
+    return getDiskId(ownQueueNodeId);
   }
 
-  long getDiskId(String bookieId) {
-    return diskIds.getOrDefault(bookieId, 0L);
+  long getDiskId(String queueNodeId) {
+    return diskIds.getOrDefault(queueNodeId, 0L);
   }
 
   /** {@code listener} gets each change before {@link #getDiskIds} returns it. */
@@ -100,12 +100,12 @@ final class DiskRegistry {
   synchronized void renewOwnId(long highestKnownId) throws IOException {
     long diskNumber = (Math.max(highestKnownId, getOwnId()) >> Integer.SIZE) + 1;
     long ownId = (diskNumber << Integer.SIZE) | Integer.toUnsignedLong(RANDOM.nextInt());
-    saveLaterIds(Map.of(ownBookieId, ownId));
+    saveLaterIds(Map.of(ownQueueNodeId, ownId));
   }
 
   /** Durably records the disks of other nodes, unless later ones are known. */
   synchronized void registerDisks(Map<String, Long> reportedIds) throws IOException {
-    saveLaterIds(Maps.filterKeys(reportedIds, bookieId -> !ownBookieId.equals(bookieId)));
+    saveLaterIds(Maps.filterKeys(reportedIds, queueNodeId -> !ownQueueNodeId.equals(queueNodeId)));
   }
 
   private void saveLaterIds(Map<String, Long> reportedIds) throws IOException {
@@ -113,7 +113,7 @@ final class DiskRegistry {
       throw new IOException(file + " is unreadable");
     }
     Map<String, Long> merged = new HashMap<>(diskIds);
-    reportedIds.forEach((bookieId, diskId) -> merged.merge(bookieId, diskId, Math::max));
+    reportedIds.forEach((queueNodeId, diskId) -> merged.merge(queueNodeId, diskId, Math::max));
     if (!merged.equals(diskIds)) {
       DurableFiles.write(
           file,

@@ -127,7 +127,7 @@ final class EmbeddedZooKeeper implements Closeable {
     }
     LOG.info(
         "Restarting ZooKeeper with the voters {}",
-        membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList());
+        membership.listVoters().stream().map(voter -> voter.address().getQueueNodeId()).toList());
     restartPeer(membership);
   }
 
@@ -215,7 +215,7 @@ final class EmbeddedZooKeeper implements Closeable {
 
   private QueueMember findSelf(QueueMembership membership) throws IOException {
     return membership
-        .findMember(settings.getAddress().getBookieId())
+        .findMember(settings.getAddress().getQueueNodeId())
         .orElseThrow(() -> new IOException("this node was removed from the site"));
   }
 

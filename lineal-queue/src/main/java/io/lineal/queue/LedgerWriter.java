@@ -103,7 +103,7 @@ final class LedgerWriter implements PartitionLog.Writer {
   public void setListener(PartitionLog.Listener listener) {
     this.listener = listener;
     long ledgerId = ledgers.getLastLedgerId(chain);
-    List<String> ensemble = chain.ensemble().bookieIds();
+    List<String> ensemble = chain.ensemble().queueNodeIds();
     QuorumWriter.Listener relay =
         new QuorumWriter.Listener() {
           @Override
@@ -155,7 +155,7 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public void confirmEpoch(Runnable onConfirmed) {
-    List<String> ensemble = chain.ensemble().bookieIds();
+    List<String> ensemble = chain.ensemble().queueNodeIds();
     var _ =
         ledgers
             .getClient()
@@ -229,7 +229,7 @@ final class LedgerWriter implements PartitionLog.Writer {
               .getFenceChecker()
               .createCheck(
                   ledgers.getLastLedgerId(chainAtCall),
-                  chainAtCall.ensemble().bookieIds(),
+                  chainAtCall.ensemble().queueNodeIds(),
                   onFailure);
     }
     return fenceCheck;

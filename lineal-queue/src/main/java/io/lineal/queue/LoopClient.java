@@ -35,7 +35,7 @@ final class LoopClient {
             site::createHello,
             () ->
                 membership.get().listAddresses().stream()
-                    .map(QueueNodeAddress::getBookieId)
+                    .map(QueueNodeAddress::getQueueNodeId)
                     .toList());
     fenceChecker = new FenceChecker(new SocketNetwork(loop, resolver, tls), site::createHello);
     loopThread.execute(client::start);

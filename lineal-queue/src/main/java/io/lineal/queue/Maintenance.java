@@ -84,7 +84,7 @@ final class Maintenance implements Closeable {
     store.expireOldFile(
         maxFileAge,
         KeyUsage.getDueCutoffMillis(metadata.listDataChains(), System.currentTimeMillis()));
-    isHeld = partition -> metadata.isHolder(self.getBookieId(), partition);
+    isHeld = partition -> metadata.isHolder(self.getQueueNodeId(), partition);
     QueueMembership membership = metadata.membership();
     if (membership != null) {
       zooKeeper.setMembership(membership);
@@ -99,11 +99,12 @@ final class Maintenance implements Closeable {
    * superseded disk counts, so the node must stop rather than appear to be ready (Q5).
    */
   private void checkOwnDisk(Map<QueueNodeAddress, PeerStatus> statuses) throws IOException {
-    String bookieId = self.getBookieId();
-    long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(bookieId);
+    String queueNodeId = self.getQueueNodeId();
+    long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(queueNodeId);
     if (statuses.values().stream()
-        .anyMatch(status -> status.getDiskId(bookieId) > ownId || starts.isCloneKnownTo(status))) {
-      throw new DiskRegistry.SupersededException(bookieId);
+        .anyMatch(
+            status -> status.getDiskId(queueNodeId) > ownId || starts.isCloneKnownTo(status))) {
+      throw new DiskRegistry.SupersededException(queueNodeId);
     }
   }
 

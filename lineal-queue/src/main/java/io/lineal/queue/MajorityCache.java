@@ -22,7 +22,7 @@ final class MajorityCache {
     ReachableNodes nodes = client.getReachableNodes();
     Entry cached = entry;
     if (cached == null || cached.nodes() != nodes || cached.ensemble() != ensemble) {
-      cached = new Entry(nodes, ensemble, nodes.findMajority(ensemble.bookieIds()));
+      cached = new Entry(nodes, ensemble, nodes.findMajority(ensemble.queueNodeIds()));
       entry = cached;
     }
     return cached.majority();

@@ -16,9 +16,9 @@ import java.util.Map;
 final class ObservedProgress implements Closeable {
   private static final int VERSION = 1;
 
-  private record Observation(String bookieId, long diskId, long progress) {
+  private record Observation(String queueNodeId, long diskId, long progress) {
     static void write(DataOutput output, Observation observation) throws IOException {
-      output.writeUTF(observation.bookieId);
+      output.writeUTF(observation.queueNodeId);
       output.writeLong(observation.diskId);
       output.writeLong(observation.progress);
     }
@@ -39,25 +39,25 @@ final class ObservedProgress implements Closeable {
     if (stored != null) {
       MetadataEncoding.decode(
               VERSION, stored, input -> MetadataEncoding.readList(input, Observation::read))
-          .forEach(observation -> observations.put(observation.bookieId, observation));
+          .forEach(observation -> observations.put(observation.queueNodeId, observation));
     }
   }
 
   /** Omits a replaced disk, whose progress says nothing about its successor's. */
-  synchronized Map<String, Long> getProgressByBookieId() {
+  synchronized Map<String, Long> getProgressByQueueNodeId() {
     Map<String, Long> progress = new HashMap<>();
     for (Observation observation : observations.values()) {
-      if (observation.diskId == disks.getDiskId(observation.bookieId)) {
-        progress.put(observation.bookieId, observation.progress);
+      if (observation.diskId == disks.getDiskId(observation.queueNodeId)) {
+        progress.put(observation.queueNodeId, observation.progress);
       }
     }
     return progress;
   }
 
-  synchronized void recordStatus(String bookieId, PeerStatus status) throws IOException {
+  synchronized void recordStatus(String queueNodeId, PeerStatus status) throws IOException {
     Observation observation =
-        new Observation(bookieId, status.getDiskId(bookieId), status.progress());
-    if (!observation.equals(observations.put(bookieId, observation))) {
+        new Observation(queueNodeId, status.getDiskId(queueNodeId), status.progress());
+    if (!observation.equals(observations.put(queueNodeId, observation))) {
       file.writeValue(
           MetadataEncoding.encode(
               VERSION,
@@ -67,7 +67,7 @@ final class ObservedProgress implements Closeable {
   }
 
   synchronized void retainMembers(QueueMembership membership) {
-    observations.keySet().removeIf(bookieId -> membership.findMember(bookieId).isEmpty());
+    observations.keySet().removeIf(queueNodeId -> membership.findMember(queueNodeId).isEmpty());
   }
 
   @Override

@@ -103,14 +103,14 @@ final class PartitionLedgers {
   }
 
   /**
-   * Throws if the bookies know a later epoch than {@code chain}. A chain that ZooKeeper has rolled
-   * back would otherwise give a ledger a second writer, which overwrites committed entries.
+   * Throws if the queue nodes know a later epoch than {@code chain}. A chain that ZooKeeper has
+   * rolled back would otherwise give a ledger a second writer, which overwrites committed entries.
    */
   private void checkNextEpochIsUnused(LedgerChain chain, Deadline deadline) throws IOException {
     Ensemble ensemble = chain.getEpoch() == 0 ? getAssignedEnsemble() : chain.ensemble();
     EntryAddress tail =
         deadline.await(
-            client.submit(ledgers -> ledgers.probeTail(partition, ensemble.bookieIds())));
+            client.submit(ledgers -> ledgers.probeTail(partition, ensemble.queueNodeIds())));
     long usedEpoch = LedgerIds.getEpoch(tail.ledgerId());
     if (usedEpoch > chain.getEpoch()) {
       throw new IOException(
@@ -196,7 +196,7 @@ final class PartitionLedgers {
   /** Returns a number that grows when any writer stores or repeats an entry. Does not block. */
   CompletableFuture<Long> probeTail() {
     return client
-        .submit(ledgers -> ledgers.probeTail(partition, getAssignedEnsemble().bookieIds()))
+        .submit(ledgers -> ledgers.probeTail(partition, getAssignedEnsemble().queueNodeIds()))
         .thenApply(
             last -> (LedgerIds.getEpoch(last.ledgerId()) << TAIL_ENTRY_BITS) + last.entryId() + 1);
   }
@@ -205,7 +205,7 @@ final class PartitionLedgers {
     if (chain.getEpoch() == 0) {
       return 0;
     }
-    List<String> ensemble = chain.ensemble().bookieIds();
+    List<String> ensemble = chain.ensemble().queueNodeIds();
     return deadline.await(
         client.submit(ledgers -> ledgers.recoverLedger(getLastLedgerId(chain), ensemble)));
   }
@@ -240,7 +240,7 @@ final class PartitionLedgers {
             client.submit(
                 ledgers ->
                     ledgers.readEntries(
-                        first, chain.ensemble().bookieIds(), maxCount, maxBytes / 2)));
+                        first, chain.ensemble().queueNodeIds(), maxCount, maxBytes / 2)));
     List<byte[]> entries = new ArrayList<>();
     long totalBytes = 0;
     Decryptor decryptor = chain.isEncrypted(fromPosition) ? new Decryptor() : null;

@@ -38,7 +38,7 @@ final class PeerRepair implements Closeable {
 
   /** See {@link PeerStatus#observedProgress}. Thread-safe. */
   Map<String, Long> getObservedProgress() {
-    return observedProgress.getProgressByBookieId();
+    return observedProgress.getProgressByQueueNodeId();
   }
 
   /**
@@ -59,7 +59,7 @@ final class PeerRepair implements Closeable {
           disks.registerDisks(status.diskIds());
           if (status.diskState() == DiskState.CURRENT) {
             statuses.put(address, status);
-            observedProgress.recordStatus(address.getBookieId(), status);
+            observedProgress.recordStatus(address.getQueueNodeId(), status);
             status.inventory().trimPoints().forEach(store::trim);
             copyMissing(peer, previousStatuses.get(address), isHeld);
           }

@@ -14,8 +14,8 @@ import java.util.Map;
  * @param diskIds {@link DiskRegistry#getDiskIds}, read before {@code inventory}
  * @param startIds {@link StartRegistry#getPeerStartIds}
  * @param progress grows with every write to the node's journal
- * @param observedProgress by bookie ID, the last progress that this node saw there. A node whose
- *     own progress is lower has been rolled back.
+ * @param observedProgress by queue node ID, the last progress that this node saw there. A node
+ *     whose own progress is lower has been rolled back.
  * @param ready true if its ZooKeeper peer, with the voters of {@code membership}, is in a quorum
  */
 record PeerStatus(
@@ -28,8 +28,8 @@ record PeerStatus(
     QueueMembership membership,
     boolean ready) {
 
-  long getDiskId(String bookieId) {
-    return diskIds.getOrDefault(bookieId, 0L);
+  long getDiskId(String queueNodeId) {
+    return diskIds.getOrDefault(queueNodeId, 0L);
   }
 
   void write(DataOutput output) throws IOException {

@@ -151,7 +151,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       if (index >= 0 && configuredNodes.groups().get(index) != member.group()) {
         LOG.warn(
             "Queue node {} stays in group {}, although the configuration has group = {}. To change its group, remove it and add it again",
-            member.address().getBookieId(),
+            member.address().getQueueNodeId(),
             member.group(),
             configuredNodes.groups().get(index));
       }
@@ -167,7 +167,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     for (QueueNodeAddress node : configuredNodes.addresses()) {
       if (!QueueNode.isReady(node, metadata.getSite(), tls)) {
         throw new IOException(
-            "a new site needs all its queue nodes, and " + node.getBookieId() + " is not ready");
+            "a new site needs all its queue nodes, and " + node.getQueueNodeId() + " is not ready");
       }
     }
   }
@@ -307,7 +307,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     QuorumWriter writer =
         client.createWriter(
             ledgerId,
-            chain.ensemble().bookieIds(),
+            chain.ensemble().queueNodeIds(),
             new QuorumWriter.Listener() {
               @Override
               public void onCommitted(long entryId, long recoveryEntryId) {
@@ -373,7 +373,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     return site != null
         && clients.values().stream()
             .allMatch(
-                client -> client.getReachableNodes().getNodeIds().contains(node.getBookieId()));
+                client -> client.getReachableNodes().getNodeIds().contains(node.getQueueNodeId()));
   }
 
   @Override

@@ -77,7 +77,7 @@ final class QueueIdentityFile {
 
   /** Records that the directory holds data of {@code site}, or refuses another site's. */
   void saveSite(SiteIdentity site) throws IOException {
-    QueueNodeIdentity found = new QueueNodeIdentity(site, identity.bookieId());
+    QueueNodeIdentity found = new QueueNodeIdentity(site, identity.queueNodeId());
     if (!identity.site().matches(site)) {
       throw new QueueNodeIdentity.MismatchException(
           "data directory " + directory + " belongs to " + site + "; expected " + identity.site());

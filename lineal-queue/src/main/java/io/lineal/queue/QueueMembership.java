@@ -119,7 +119,7 @@ public record QueueMembership(
       throw new IllegalArgumentException(
           "a site that was created with one queue node cannot get another");
     }
-    Optional<QueueMember> existing = findMember(address.getBookieId());
+    Optional<QueueMember> existing = findMember(address.getQueueNodeId());
     if (existing.isPresent()) {
       if (!existing.get().address().equals(address)) {
         throw new IllegalArgumentException(
@@ -130,7 +130,7 @@ public record QueueMembership(
             String.format(
                 Locale.ROOT,
                 "the queue node at %s is in group %d, not %d; to change its group, remove it and add it with an empty data directory",
-                address.getBookieId(),
+                address.getQueueNodeId(),
                 existing.get().group(),
                 group));
       }
@@ -144,11 +144,11 @@ public record QueueMembership(
         version + 1, nextId + 1, List.copyOf(next), ensembles, logGroups, false);
   }
 
-  public QueueMembership drainNode(String bookieId) {
+  public QueueMembership drainNode(String queueNodeId) {
     QueueMember member =
-        findMember(bookieId)
+        findMember(queueNodeId)
             .orElseThrow(
-                () -> new IllegalArgumentException("the site has no queue node at " + bookieId));
+                () -> new IllegalArgumentException("the site has no queue node at " + queueNodeId));
     if (member.isDraining()) {
       return this;
     }
@@ -185,13 +185,13 @@ public record QueueMembership(
   }
 
   /** Removes a node whose drain has ended. */
-  public QueueMembership removeNode(String bookieId) {
-    QueueMember member = findMember(bookieId).orElse(null);
+  public QueueMembership removeNode(String queueNodeId) {
+    QueueMember member = findMember(queueNodeId).orElse(null);
     if (member == null) {
       return this;
     }
     if (!member.isDraining() || !stable) {
-      throw new IllegalArgumentException("the queue node at " + bookieId + " is not drained");
+      throw new IllegalArgumentException("the queue node at " + queueNodeId + " is not drained");
     }
     List<QueueMember> next = members.stream().filter(other -> other.id() != member.id()).toList();
     return new QueueMembership(version + 1, nextId, next, ensembles, logGroups, true);
@@ -228,9 +228,9 @@ public record QueueMembership(
     return nodes.map(QueueMember::id).sorted().toList();
   }
 
-  Optional<QueueMember> findMember(String bookieId) {
+  Optional<QueueMember> findMember(String queueNodeId) {
     return members.stream()
-        .filter(member -> member.address().getBookieId().equals(bookieId))
+        .filter(member -> member.address().getQueueNodeId().equals(queueNodeId))
         .findAny();
   }
 
@@ -251,7 +251,7 @@ public record QueueMembership(
   Ensemble getEnsemble(int partition) {
     return new Ensemble(
         version,
-        listHolders(partition).stream().map(member -> member.address().getBookieId()).toList());
+        listHolders(partition).stream().map(member -> member.address().getQueueNodeId()).toList());
   }
 
   QueueMembership withMember(QueueMember changed) {

@@ -111,19 +111,22 @@ record QueueMetadata(
         .toList();
   }
 
-  /** Returns the distinct sets of bookies, with {@code bookieId}, that a log is or will be on. */
-  Set<List<String>> listEnsembles(String bookieId) {
+  /**
+   * Returns the distinct sets of queue nodes, with {@code queueNodeId}, that a log is or will be
+   * on.
+   */
+  Set<List<String>> listEnsembles(String queueNodeId) {
     return IntStream.range(0, getPartitionCount())
         .boxed()
         .flatMap(this::streamEnsembles)
-        .filter(ensemble -> ensemble.contains(bookieId))
+        .filter(ensemble -> ensemble.contains(queueNodeId))
         .collect(Collectors.toSet());
   }
 
-  /** Returns true if the bookie should have the log of {@code partition}. All have warm-up logs. */
-  boolean isHolder(String bookieId, int partition) {
+  /** Returns true if the node should have the log of {@code partition}. All have warm-up logs. */
+  boolean isHolder(String queueNodeId, int partition) {
     return partition >= getPartitionCount()
-        || streamEnsembles(partition).anyMatch(ensemble -> ensemble.contains(bookieId));
+        || streamEnsembles(partition).anyMatch(ensemble -> ensemble.contains(queueNodeId));
   }
 
   private int getPartitionCount() {
@@ -134,6 +137,6 @@ record QueueMetadata(
     return Stream.of(
             requireNonNull(membership).getEnsemble(partition),
             chains.getOrDefault(partition, LedgerChain.EMPTY).ensemble())
-        .map(Ensemble::bookieIds);
+        .map(Ensemble::queueNodeIds);
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One of a site's queue nodes: a bookie and a ZooKeeper peer over one data directory. */
+/** One of a site's queue nodes: a ledger server and a ZooKeeper peer over one data directory. */
 public final class QueueNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueNode.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
@@ -43,7 +43,7 @@ public final class QueueNode implements AutoCloseable {
       QueueIdentityFile identity =
           new QueueIdentityFile(
               settings.dataDirectory(),
-              new QueueNodeIdentity(settings.site(), settings.getAddress().getBookieId()));
+              new QueueNodeIdentity(settings.site(), settings.getAddress().getQueueNodeId()));
       QueueDirectory directory = resources.register(new QueueDirectory(settings.dataDirectory()));
       mainThread = createThread("queue-node", () -> runNode(listener, directory, identity));
     } catch (IOException e) {
@@ -96,9 +96,9 @@ public final class QueueNode implements AutoCloseable {
     }
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
     DiskRegistry disks =
-        new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
+        new DiskRegistry(settings.dataDirectory(), settings.getAddress().getQueueNodeId());
     StartRegistry starts =
-        new StartRegistry(settings.dataDirectory(), settings.getAddress().getBookieId(), disks);
+        new StartRegistry(settings.dataDirectory(), settings.getAddress().getQueueNodeId(), disks);
     CatchUp catchUp =
         new CatchUp(settings, directory, identity, disks, starts, store, zooKeeperFiles);
     PeerRepair repair = resources.register(new PeerRepair(settings, identity, disks, store));
@@ -184,7 +184,7 @@ public final class QueueNode implements AutoCloseable {
     Supplier<@Nullable Hello> identity =
         () -> {
           SiteRecord site = zooKeeper.findSite();
-          return site == null ? null : site.createHello(address.getBookieId());
+          return site == null ? null : site.createHello(address.getQueueNodeId());
         };
     return new LedgerServer(
         settings.getListenAddress(address.bookiePort()),

@@ -22,8 +22,10 @@ public record QueueNodeAddress(
     int electionPort,
     int repairPort) {
 
-  /** Returns {@code host:port} of the bookie, by which ledgers and operators name the node. */
-  public String getBookieId() {
+  /**
+   * Returns {@code host:port} of the ledger server, by which ledgers and operators name the node.
+   */
+  public String getQueueNodeId() {
     return host + ":" + bookiePort;
   }
 

@@ -4,7 +4,7 @@ import java.io.DataInput;
 import java.io.IOException;
 
 /** Q4: who a queue node is, whatever address it was reached at. */
-record QueueNodeIdentity(SiteIdentity site, String bookieId) {
+record QueueNodeIdentity(SiteIdentity site, String queueNodeId) {
   static final int VERSION = 1;
 
   /** A peer or a disk is not that of the expected node. */
@@ -18,7 +18,7 @@ record QueueNodeIdentity(SiteIdentity site, String bookieId) {
 
   /** Checks that {@code actual}, which was found at {@code source}, is this node. */
   void checkMatch(QueueNodeIdentity actual, String source) throws MismatchException {
-    if (!site.matches(actual.site) || !bookieId.equals(actual.bookieId)) {
+    if (!site.matches(actual.site) || !queueNodeId.equals(actual.queueNodeId)) {
       throw new MismatchException(source + " belongs to " + actual + "; expected " + this);
     }
   }
@@ -29,7 +29,7 @@ record QueueNodeIdentity(SiteIdentity site, String bookieId) {
         this,
         (output, identity) -> {
           SiteIdentity.write(output, identity.site);
-          output.writeUTF(identity.bookieId);
+          output.writeUTF(identity.queueNodeId);
         });
   }
 
@@ -41,6 +41,6 @@ record QueueNodeIdentity(SiteIdentity site, String bookieId) {
 
   @Override
   public String toString() {
-    return "queue node " + bookieId + " of " + site;
+    return "queue node " + queueNodeId + " of " + site;
   }
 }

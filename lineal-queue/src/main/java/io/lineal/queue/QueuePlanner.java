@@ -334,7 +334,7 @@ final class QueuePlanner {
   private boolean isOnAssignedEnsemble(int partition) {
     LedgerChain chain = chains.get(partition);
     return chain != null
-        && chain.ensemble().bookieIds().equals(membership.getEnsemble(partition).bookieIds());
+        && chain.ensemble().queueNodeIds().equals(membership.getEnsemble(partition).queueNodeIds());
   }
 
   private boolean hasMajorityClosedLedgers(

@@ -35,7 +35,7 @@ final class RepairClient {
   RepairClient(QueueNodeAddress node, SiteIdentity site, @Nullable NodeTls tls) {
     this.tls = tls;
     this.node = node;
-    this.expected = new QueueNodeIdentity(site, node.getBookieId());
+    this.expected = new QueueNodeIdentity(site, node.getQueueNodeId());
   }
 
   /** Returns the node's site, with the queue ID if the node knows it. */
@@ -57,8 +57,8 @@ final class RepairClient {
     return sendRequest(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
   }
 
-  /** Q5: asks the node to record {@code diskId} as the disk of {@code bookieId}. */
-  void registerDisk(String bookieId, long diskId) throws IOException {
+  /** Q5: asks the node to record {@code diskId} as the disk of {@code queueNodeId}. */
+  void registerDisk(String queueNodeId, long diskId) throws IOException {
     byte[] request =
         MetadataEncoding.encode(
             RepairServer.VERSION,
@@ -66,14 +66,14 @@ final class RepairClient {
             (output, receiver) -> {
               output.writeByte(RepairServer.REGISTRATION_REQUEST);
               output.write(receiver.encode());
-              output.writeUTF(bookieId);
+              output.writeUTF(queueNodeId);
               output.writeLong(diskId);
             });
     openResponse(request).close();
   }
 
   /** Q5: see {@link StartValidator#validateClaim}. */
-  StartClaim.Verdict claimStart(StartClaim claim, List<String> unreachedBookieIds)
+  StartClaim.Verdict claimStart(StartClaim claim, List<String> unreachedQueueNodeIds)
       throws IOException {
     byte[] request =
         MetadataEncoding.encode(
@@ -83,7 +83,7 @@ final class RepairClient {
               output.writeByte(RepairServer.START_CLAIM_REQUEST);
               output.write(receiver.encode());
               claim.write(output);
-              MetadataEncoding.writeList(output, unreachedBookieIds, DataOutput::writeUTF);
+              MetadataEncoding.writeList(output, unreachedQueueNodeIds, DataOutput::writeUTF);
             });
     try (Response response = openResponse(request)) {
       response.connection().setReadTimeout(VERDICT_TIMEOUT_MILLIS);

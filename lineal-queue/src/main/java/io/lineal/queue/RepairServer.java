@@ -187,9 +187,9 @@ final class RepairServer {
   private void validateClaim(DataInputStream input, DataOutputStream output) throws IOException {
     QueueNodeIdentity.read(input).checkMatch(identity.getIdentity(), "this address");
     StartClaim claim = StartClaim.read(input);
-    List<String> unreachedBookieIds = MetadataEncoding.readList(input, DataInput::readUTF);
+    List<String> unreachedQueueNodeIds = MetadataEncoding.readList(input, DataInput::readUTF);
     output.flush(); // The client allows the verdict a longer timeout than the identity.
-    output.writeUTF(startValidator.validateClaim(claim, unreachedBookieIds).name());
+    output.writeUTF(startValidator.validateClaim(claim, unreachedQueueNodeIds).name());
   }
 
   /** Ends the connection early at an entry that is absent, trimmed or corrupt. */

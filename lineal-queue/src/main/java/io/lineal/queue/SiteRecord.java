@@ -25,15 +25,15 @@ record SiteRecord(ClusterIdentity identity, UUID queueId) {
 
   /**
    * Returns the parent of the ledger chains. Like {@link #createHello} it names the queue ID, so a
-   * client that outlives a queue can use neither the metadata nor the bookies of the next (F8).
+   * client that outlives a queue can use neither the metadata nor the queue nodes of the next (F8).
    */
   String getLogsPath() {
     return "/logs-" + queueId;
   }
 
-  /** Returns what the queue node {@code bookieId} must prove on its bookie port. */
-  Hello createHello(String bookieId) {
-    return new Hello(identity.clusterName(), identity.localSiteName(), queueId, bookieId);
+  /** Returns what the queue node {@code queueNodeId} must prove on its ledger port. */
+  Hello createHello(String queueNodeId) {
+    return new Hello(identity.clusterName(), identity.localSiteName(), queueId, queueNodeId);
   }
 
   byte[] encode(FormatLevel level) throws IOException {

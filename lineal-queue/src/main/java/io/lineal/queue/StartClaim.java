@@ -12,7 +12,7 @@ import java.util.List;
  * @param startIds the disk's latest starts, oldest first; the last one is the new start. Each has a
  *     count in its high 32 bits, and a random number in the others.
  */
-record StartClaim(String bookieId, long diskId, List<Long> startIds) {
+record StartClaim(String queueNodeId, long diskId, List<Long> startIds) {
   /** In the order of precedence. */
   enum Verdict {
     ACCEPTED,
@@ -33,7 +33,7 @@ record StartClaim(String bookieId, long diskId, List<Long> startIds) {
   }
 
   void write(DataOutput output) throws IOException {
-    output.writeUTF(bookieId);
+    output.writeUTF(queueNodeId);
     output.writeLong(diskId);
     MetadataEncoding.writeList(output, startIds, DataOutput::writeLong);
   }
@@ -45,7 +45,7 @@ record StartClaim(String bookieId, long diskId, List<Long> startIds) {
             input.readLong(),
             MetadataEncoding.readList(input, DataInput::readLong));
     if (claim.startIds.isEmpty()) {
-      throw new IOException("the claim of " + claim.bookieId + " has no start ID");
+      throw new IOException("the claim of " + claim.queueNodeId + " has no start ID");
     }
     return claim;
   }

@@ -26,9 +26,9 @@ final class StartRegistry {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int MAX_OWN_START_COUNT = 64;
 
-  private record Start(String bookieId, long diskId, long startId) {
+  private record Start(String queueNodeId, long diskId, long startId) {
     static void write(DataOutput output, Start start) throws IOException {
-      output.writeUTF(start.bookieId);
+      output.writeUTF(start.queueNodeId);
       output.writeLong(start.diskId);
       output.writeLong(start.startId);
     }
@@ -52,7 +52,7 @@ final class StartRegistry {
   }
 
   private final Path file;
-  private final String ownBookieId;
+  private final String ownQueueNodeId;
   private final DiskRegistry disks;
   private final Map<String, Start> peerStarts = new ConcurrentHashMap<>();
   private volatile List<Long> ownStartIds = List.of();
@@ -60,8 +60,8 @@ final class StartRegistry {
   private boolean damaged;
   private boolean unreadable;
 
-  StartRegistry(Path directory, String ownBookieId, DiskRegistry disks) throws IOException {
-    this.ownBookieId = ownBookieId;
+  StartRegistry(Path directory, String ownQueueNodeId, DiskRegistry disks) throws IOException {
+    this.ownQueueNodeId = ownQueueNodeId;
     this.disks = disks;
     file = directory.resolve("starts");
     if (Files.exists(file)) {
@@ -77,7 +77,7 @@ final class StartRegistry {
     if (body != null) {
       Contents contents = MetadataEncoding.decode(VERSION, body, Contents::read);
       ownStartIds = contents.ownStartIds();
-      contents.peerStarts().forEach(start -> peerStarts.put(start.bookieId(), start));
+      contents.peerStarts().forEach(start -> peerStarts.put(start.queueNodeId(), start));
     }
   }
 
@@ -117,43 +117,43 @@ final class StartRegistry {
   }
 
   private StartClaim getOwnClaim() {
-    return new StartClaim(ownBookieId, disks.getOwnId(), ownStartIds);
+    return new StartClaim(ownQueueNodeId, disks.getOwnId(), ownStartIds);
   }
 
   /** Returns true if {@code peer} has accepted the start of a clone of this node's disk. */
   boolean isCloneKnownTo(PeerStatus peer) {
-    Long startId = peer.startIds().get(ownBookieId);
+    Long startId = peer.startIds().get(ownQueueNodeId);
     return startId != null
-        && peer.getDiskId(ownBookieId) == disks.getOwnId()
+        && peer.getDiskId(ownQueueNodeId) == disks.getOwnId()
         && getOwnClaim().divergesFrom(startId);
   }
 
   /** Records {@code claim}, unless it diverges from the last one of the same disk. */
   synchronized boolean tryAcceptClaim(StartClaim claim) {
-    Start known = peerStarts.get(claim.bookieId());
+    Start known = peerStarts.get(claim.queueNodeId());
     if (known != null
         && (known.diskId() > claim.diskId()
             || (known.diskId() == claim.diskId() && claim.divergesFrom(known.startId())))) {
       return false;
     }
-    Start start = new Start(claim.bookieId(), claim.diskId(), claim.startIds().getLast());
-    if (!start.equals(peerStarts.put(claim.bookieId(), start)) && !unreadable) {
+    Start start = new Start(claim.queueNodeId(), claim.diskId(), claim.startIds().getLast());
+    if (!start.equals(peerStarts.put(claim.queueNodeId(), start)) && !unreadable) {
       try {
         saveFile();
       } catch (IOException e) {
         // A full disk here must not keep the claimant from serving.
-        LOG.warn("Cannot store the start of queue node {}: {}", claim.bookieId(), e.toString());
+        LOG.warn("Cannot store the start of queue node {}: {}", claim.queueNodeId(), e.toString());
       }
     }
     return true;
   }
 
-  /** Returns the last accepted start of each peer's current disk, by bookie ID. */
+  /** Returns the last accepted start of each peer's current disk, by queue node ID. */
   Map<String, Long> getPeerStartIds() {
     Map<String, Long> startIds = new HashMap<>();
     for (Start start : peerStarts.values()) {
-      if (start.diskId() == disks.getDiskId(start.bookieId())) {
-        startIds.put(start.bookieId(), start.startId());
+      if (start.diskId() == disks.getDiskId(start.queueNodeId())) {
+        startIds.put(start.queueNodeId(), start.startId());
       }
     }
     return startIds;

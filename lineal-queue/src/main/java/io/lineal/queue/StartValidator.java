@@ -38,14 +38,14 @@ final class StartValidator {
   }
 
   /** Blocks for up to two timeouts of the repair port, and one write. */
-  Verdict validateClaim(StartClaim claim, List<String> unreachedBookieIds) {
+  Verdict validateClaim(StartClaim claim, List<String> unreachedQueueNodeIds) {
     Verdict verdict =
-        askMembers(Stream.of(claim.bookieId()), node -> checkRunningProcess(node, claim));
+        askMembers(Stream.of(claim.queueNodeId()), node -> checkRunningProcess(node, claim));
     if (verdict != Verdict.ACCEPTED) {
       return verdict;
     }
     return starts.tryAcceptClaim(claim)
-        ? askMembers(unreachedBookieIds.stream(), node -> node.claimStart(claim, List.of()))
+        ? askMembers(unreachedQueueNodeIds.stream(), node -> node.claimStart(claim, List.of()))
         : Verdict.DIVERGED;
   }
 
@@ -54,18 +54,18 @@ final class StartValidator {
       throws IOException {
     PeerStatus status = node.fetchStatus();
     return status.diskState() == DiskState.CURRENT
-            && status.getDiskId(claim.bookieId()) == claim.diskId()
+            && status.getDiskId(claim.queueNodeId()) == claim.diskId()
         ? Verdict.SERVING
         : Verdict.ACCEPTED;
   }
 
   /** Asks in parallel. A member that does not answer in time has no objection. */
-  private Verdict askMembers(Stream<String> bookieIds, Request request) {
+  private Verdict askMembers(Stream<String> queueNodeIds, Request request) {
     QueueMembership current = membership.get();
     List<CompletableFuture<Verdict>> verdicts =
-        bookieIds
+        queueNodeIds
             .distinct()
-            .flatMap(bookieId -> current.findMember(bookieId).stream())
+            .flatMap(queueNodeId -> current.findMember(queueNodeId).stream())
             .map(member -> askNode(member.address(), request))
             .toList();
     return verdicts.stream()

@@ -59,7 +59,8 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
   public void initialize() {
     setAuthentication(
         this::acceptPeer,
-        (socket, bookieId) -> verifyPeer(socket, bookieId, getServer(bookieId).quorumDialer));
+        (socket, queueNodeId) ->
+            verifyPeer(socket, queueNodeId, getServer(queueNodeId).quorumDialer));
   }
 
   /** The election calls this under a lock, which a slow lookup would hold. */
@@ -73,7 +74,8 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
         getMyId(),
         getView(),
         this::acceptPeer,
-        (socket, bookieId) -> verifyPeer(socket, bookieId, getServer(bookieId).electionDialer),
+        (socket, queueNodeId) ->
+            verifyPeer(socket, queueNodeId, getServer(queueNodeId).electionDialer),
         getTickTime() * getSyncLimit(),
         /* listenOnAllIPs= */ false,
         quorumCnxnThreadsSize,
@@ -89,23 +91,23 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
     };
   }
 
-  private RemoteServer getServer(String bookieId) {
+  private RemoteServer getServer(String queueNodeId) {
     return (RemoteServer)
         getView().values().stream()
-            .filter(server -> bookieId.equals(server.hostname))
+            .filter(server -> queueNodeId.equals(server.hostname))
             .findAny()
             .orElseThrow();
   }
 
   /** Sends the identity that this peer expects, and compares the answer with it. */
-  private void verifyPeer(Socket socket, String bookieId, Dialer dialer) throws IOException {
+  private void verifyPeer(Socket socket, String queueNodeId, Dialer dialer) throws IOException {
     // ZooKeeper dials an address without a name, so its handshake cannot check the host.
     if (socket instanceof SSLSocket secured) {
       CertificateHosts.checkHost(
           (X509Certificate) secured.getSession().getPeerCertificates()[0],
           dialer.getTarget().host());
     }
-    QueueNodeIdentity expected = new QueueNodeIdentity(identity.get().site(), bookieId);
+    QueueNodeIdentity expected = new QueueNodeIdentity(identity.get().site(), queueNodeId);
     socket.getOutputStream().write(expected.encode());
     DataInputStream input = new DataInputStream(socket.getInputStream());
     expected.checkMatch(
@@ -166,7 +168,7 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
           createPlaceholder(node.electionPort()),
           type);
       // ZooKeeper passes this field to the handshake.
-      hostname = node.getBookieId();
+      hostname = node.getQueueNodeId();
       quorumDialer = new Dialer(HostResolver.SYSTEM, new HostPort(node.host(), node.quorumPort()));
       electionDialer =
           new Dialer(HostResolver.SYSTEM, new HostPort(node.host(), node.electionPort()));

@@ -33,7 +33,7 @@ final class ZooKeeperSession implements AutoCloseable {
   ZooKeeperSession(QueueNodeAddress node, SiteIdentity site, @Nullable NodeTls tls) {
     this.tls = tls;
     dialer = new Dialer(HostResolver.SYSTEM, new HostPort(node.host(), node.zooKeeperPort()));
-    expected = new QueueNodeIdentity(site, node.getBookieId());
+    expected = new QueueNodeIdentity(site, node.getQueueNodeId());
   }
 
   /** Returns a handle that queues requests while it connects, or null if the peer just failed. */

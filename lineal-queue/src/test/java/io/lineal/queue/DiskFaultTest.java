@@ -119,7 +119,7 @@ final class DiskFaultTest extends QueueSiteFixture {
             () ->
                 site.fetchStatus(2)
                         .observedProgress()
-                        .getOrDefault(site.getAddresses().getFirst().getBookieId(), -1L)
+                        .getOrDefault(site.getAddresses().getFirst().getQueueNodeId(), -1L)
                     == site.fetchStatus(0).progress());
     site.stopAll();
     for (Path segment : TestFiles.findFiles(backup, SEGMENTS + "|progress")) {
@@ -379,7 +379,7 @@ final class DiskFaultTest extends QueueSiteFixture {
     site.awaitRepair();
     corruptSegments(site.getDirectory(0));
 
-    // Consecutive entries are requested from different bookies, so some reach the corrupt one.
+    // Consecutive entries are requested from different queue nodes, so some reach the corrupt one.
     BlockingWriter writer = site.open(client, 0);
     long progress = site.fetchStatus(0).progress();
     for (int position = 1; position <= 100; position++) {

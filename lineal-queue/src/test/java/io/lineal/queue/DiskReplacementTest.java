@@ -132,8 +132,8 @@ final class DiskReplacementTest {
       waitForStartId();
       site.start(0);
 
-      assertThat(site.fetchStatus(0).getDiskId(getBookieId(0)))
-          .isGreaterThan(new DiskRegistry(clone, getBookieId(0)).getOwnId());
+      assertThat(site.fetchStatus(0).getDiskId(getQueueNodeId(0)))
+          .isGreaterThan(new DiskRegistry(clone, getQueueNodeId(0)).getOwnId());
       assertSuperseded(cloneNode);
     }
   }
@@ -143,7 +143,7 @@ final class DiskReplacementTest {
     site.stopNode(0);
     assertThat(claimStart(/* peerIndex= */ 1, List.of(1L << 32), List.of())).isEqualTo(ACCEPTED);
 
-    assertThat(claimStart(/* peerIndex= */ 2, List.of((1L << 32) + 1), List.of(getBookieId(1))))
+    assertThat(claimStart(/* peerIndex= */ 2, List.of((1L << 32) + 1), List.of(getQueueNodeId(1))))
         .isEqualTo(DIVERGED);
   }
 
@@ -189,8 +189,8 @@ final class DiskReplacementTest {
     }
   }
 
-  private String getBookieId(int index) {
-    return site.getAddresses().get(index).getBookieId();
+  private String getQueueNodeId(int index) {
+    return site.getAddresses().get(index).getQueueNodeId();
   }
 
   /** Returns node 0's start once node 2, which it asks last, has accepted it. */
@@ -198,14 +198,15 @@ final class DiskReplacementTest {
     return await()
         .atMost(TaskQueue.TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> site.fetchStatus(2).startIds().getOrDefault(getBookieId(0), 0L), id -> id > 0);
+        .until(
+            () -> site.fetchStatus(2).startIds().getOrDefault(getQueueNodeId(0), 0L), id -> id > 0);
   }
 
   private StartClaim.Verdict claimStart(
-      int peerIndex, List<Long> startIds, List<String> unreachedBookieIds) throws IOException {
-    long diskId = site.fetchStatus(peerIndex).getDiskId(getBookieId(0));
+      int peerIndex, List<Long> startIds, List<String> unreachedQueueNodeIds) throws IOException {
+    long diskId = site.fetchStatus(peerIndex).getDiskId(getQueueNodeId(0));
     return new RepairClient(site.getAddresses().get(peerIndex), TestSite.SITE, null)
-        .claimStart(new StartClaim(getBookieId(0), diskId, startIds), unreachedBookieIds);
+        .claimStart(new StartClaim(getQueueNodeId(0), diskId, startIds), unreachedQueueNodeIds);
   }
 
   private QueueNode startAtAnotherAddress(Path dataDirectory) throws IOException {

@@ -27,7 +27,7 @@ final class FirstStartTest {
         TestFiles.delete(site.getDirectory(index));
       }
       QueueClient earlyClient = site.createClient();
-      String lateNodeId = site.getAddresses().get(0).getBookieId();
+      String lateNodeId = site.getAddresses().get(0).getQueueNodeId();
       // An attempt that meets a ZooKeeper election fails for another cause, and is repeated.
       await()
           .atMost(TaskQueue.TIMEOUT)

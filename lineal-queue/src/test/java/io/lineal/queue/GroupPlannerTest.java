@@ -77,8 +77,8 @@ final class GroupPlannerTest {
 
     assertThat(membership.stable()).isTrue();
     assertThat(membership.logGroups()).containsOnly(1);
-    String bookieId = NODES.get(3).getBookieId();
-    assertThat(applySteps(membership.drainNode(bookieId)).removeNode(bookieId).members())
+    String queueNodeId = NODES.get(3).getQueueNodeId();
+    assertThat(applySteps(membership.drainNode(queueNodeId)).removeNode(queueNodeId).members())
         .hasSize(4);
   }
 
@@ -92,7 +92,7 @@ final class GroupPlannerTest {
       }
       membership = applySteps(membership.drainGroup(group));
       for (QueueMember member : findMembers(membership, group)) {
-        membership = membership.removeNode(member.address().getBookieId());
+        membership = membership.removeNode(member.address().getQueueNodeId());
       }
       assertBalanced(membership, 4 - group);
     }
@@ -101,11 +101,11 @@ final class GroupPlannerTest {
   @Test
   void replacementTakesTheLogsAndTheVoteOfADeadNodeOfItsGroup() {
     downNodes.add(NODES.get(4));
-    String bookieId = NODES.get(4).getBookieId();
+    String queueNodeId = NODES.get(4).getQueueNodeId();
 
-    QueueMembership membership = createSite(3).addNode(NODES.get(9), 2).drainNode(bookieId);
+    QueueMembership membership = createSite(3).addNode(NODES.get(9), 2).drainNode(queueNodeId);
 
-    assertBalanced(applySteps(membership).removeNode(bookieId), 3);
+    assertBalanced(applySteps(membership).removeNode(queueNodeId), 3);
     assertThat(steps).allMatch(step -> step.logGroups().equals(createSite(3).logGroups()));
   }
 
@@ -113,7 +113,7 @@ final class GroupPlannerTest {
   void refusesChangesThatLeaveALogWithoutAGroup() {
     QueueMembership membership = createSite(2);
 
-    assertThatThrownBy(() -> membership.drainNode(NODES.get(3).getBookieId()))
+    assertThatThrownBy(() -> membership.drainNode(NODES.get(3).getQueueNodeId()))
         .hasMessageContaining("2 queue nodes would remain in group 2");
     assertThatThrownBy(() -> membership.drainGroup(1).drainGroup(2))
         .hasMessageContaining("no other group has 3 queue nodes");

@@ -37,7 +37,7 @@ class IdentityTest {
                           new QueueNodeSettings(TestSite.SITE, site.getAddresses(), 1, disk))
                       .close())
           .hasMessageContaining(
-              "belongs to queue node " + site.getAddresses().getFirst().getBookieId());
+              "belongs to queue node " + site.getAddresses().getFirst().getQueueNodeId());
 
       // A directory of the first release has no identity file.
       Files.delete(disk.resolve("identity"));
@@ -119,7 +119,7 @@ class IdentityTest {
     QueueNodeSettings settings =
         new QueueNodeSettings(siteIdentity, site.getAddresses(), index, site.getDirectory(index));
     QueueNodeIdentity identity =
-        new QueueNodeIdentity(siteIdentity, settings.getAddress().getBookieId());
+        new QueueNodeIdentity(siteIdentity, settings.getAddress().getQueueNodeId());
     EmbeddedZooKeeper.setProperties(null);
     return new EmbeddedZooKeeper(
         settings,

@@ -54,7 +54,7 @@ final class LedgerConnectionTest {
     return site.joinClient(new HostResolver(host -> lookup.get().findAddresses(host)));
   }
 
-  /** Makes the name of node 0 lead to the bookie port of node {@code targetIndex}. */
+  /** Makes the name of node 0 lead to the ledger port of node {@code targetIndex}. */
   private TcpForwarder redirectFirstNode(int targetIndex) throws IOException {
     lookup.set(_ -> List.of(OTHER_ADDRESS));
     return new TcpForwarder(

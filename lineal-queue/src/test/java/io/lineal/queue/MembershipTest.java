@@ -34,7 +34,7 @@ final class MembershipTest {
       QueueClient pausedClient = site.joinClient();
       commitToAllLogs(site, client);
       assertThatThrownBy(
-              () -> client.updateMembership(current -> current.drainNode(getBookieId(site, 0))))
+              () -> client.updateMembership(current -> current.drainNode(getQueueNodeId(site, 0))))
           .hasMessageContaining("add a node first");
 
       site.stopNode(0);
@@ -44,13 +44,13 @@ final class MembershipTest {
         site.startNode(index);
       }
       for (int index = 0; index < 2; index++) {
-        String bookieId = getBookieId(site, index);
-        client.updateMembership(current -> current.drainNode(bookieId));
+        String queueNodeId = getQueueNodeId(site, index);
+        client.updateMembership(current -> current.drainNode(queueNodeId));
       }
       writeUntilStable(site, client);
       for (int index = 0; index < 2; index++) {
-        String bookieId = getBookieId(site, index);
-        client.updateMembership(current -> current.removeNode(bookieId));
+        String queueNodeId = getQueueNodeId(site, index);
+        client.updateMembership(current -> current.removeNode(queueNodeId));
         site.stopNode(index);
       }
 
@@ -192,7 +192,7 @@ final class MembershipTest {
     }
   }
 
-  private static String getBookieId(TestSite site, int index) {
-    return site.getAddresses().get(index).getBookieId();
+  private static String getQueueNodeId(TestSite site, int index) {
+    return site.getAddresses().get(index).getQueueNodeId();
   }
 }

@@ -46,7 +46,7 @@ final class QueueLayoutTest {
     List<QueueNodeAddress> nodes = parseLayout(layout);
     QueueMembership current = QueueMembership.createInitial(1, nodes, 1);
 
-    assertChange(current, current.drainNode(nodes.getLast().getBookieId()), isAccepted);
+    assertChange(current, current.drainNode(nodes.getLast().getQueueNodeId()), isAccepted);
   }
 
   /** {@code node list} and {@code node remove} change no layout. */

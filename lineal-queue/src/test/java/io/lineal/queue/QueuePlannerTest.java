@@ -68,7 +68,7 @@ final class QueuePlannerTest {
         List.of(nodes.get(0), nodes.get(1), nodes.get(2), nodes.get(4));
     for (QueueNodeAddress drained : members.subList(2, 4)) {
       QueueMembership membership = QueueMembership.createInitial(1, members, 1);
-      membership = applySteps(membership.drainNode(drained.getBookieId()));
+      membership = applySteps(membership.drainNode(drained.getQueueNodeId()));
       assertThat(listVoterHosts(membership)).hasSize(3).doesNotContain(drained.host());
 
       membership = applySteps(membership.addNode(drained));
@@ -83,7 +83,7 @@ final class QueuePlannerTest {
       List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
       QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
       for (QueueNodeAddress node : drained) {
-        membership = applySteps(membership.drainNode(node.getBookieId()));
+        membership = applySteps(membership.drainNode(node.getQueueNodeId()));
       }
       assertThat(listVoterHosts(membership)).hasSize(3).doesNotContain("host-" + host);
 
@@ -103,7 +103,7 @@ final class QueuePlannerTest {
   void returnsToOneCopyPerHostAfterAnIntervalOnTwoHosts() {
     nodes = createNodes(0, 0, 0, 0, 1, 2);
     QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
-    membership = applySteps(membership.drainNode(nodes.getLast().getBookieId()));
+    membership = applySteps(membership.drainNode(nodes.getLast().getQueueNodeId()));
 
     assertOneCopyPerHost(applySteps(membership.addNode(nodes.getLast())));
   }
@@ -114,9 +114,9 @@ final class QueuePlannerTest {
       List<QueueNodeAddress> drained = nodes.subList(2 * host, 2 * host + 2);
       QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
       assertCopyCount(membership, 5);
-      membership = applySteps(membership.drainNode(drained.getFirst().getBookieId()));
+      membership = applySteps(membership.drainNode(drained.getFirst().getQueueNodeId()));
       assertCopyCount(membership, 5);
-      membership = applySteps(membership.drainNode(drained.getLast().getBookieId()));
+      membership = applySteps(membership.drainNode(drained.getLast().getQueueNodeId()));
       assertCopyCount(membership, 3);
 
       membership = applySteps(membership.addNode(drained.getFirst()));
@@ -132,7 +132,7 @@ final class QueuePlannerTest {
 
     membership = applySteps(membership.addNode(nodes.get(4)));
     assertCopyCount(membership, 3);
-    membership = applySteps(membership.drainNode(nodes.getFirst().getBookieId()));
+    membership = applySteps(membership.drainNode(nodes.getFirst().getQueueNodeId()));
 
     assertCopyCount(membership, 3);
   }
@@ -145,7 +145,8 @@ final class QueuePlannerTest {
 
       QueueMembership membership =
           applyPossibleSteps(
-              QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId()));
+              QueueMembership.createInitial(1, nodes, 1)
+                  .drainNode(nodes.getFirst().getQueueNodeId()));
 
       assertThat(membership.listHolders(0))
           .extracting(QueueMember::address)
@@ -161,7 +162,8 @@ final class QueuePlannerTest {
 
     QueueMembership membership =
         applyPossibleSteps(
-            QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId()));
+            QueueMembership.createInitial(1, nodes, 1)
+                .drainNode(nodes.getFirst().getQueueNodeId()));
 
     assertThat(membership.listHolders(0)).hasSize(5);
   }
@@ -173,7 +175,7 @@ final class QueuePlannerTest {
 
     QueueMembership membership =
         applyPossibleSteps(
-            QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.get(1).getBookieId()));
+            QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.get(1).getQueueNodeId()));
 
     assertThat(membership.listHolders(0))
         .extracting(holder -> holder.address().host())
@@ -188,12 +190,12 @@ final class QueuePlannerTest {
     downNodes = Set.of(nodes.get(3), nodes.get(4));
     QueueMembership membership = QueueMembership.createInitial(1, nodes, 1);
 
-    membership = applyPossibleSteps(membership.drainNode(nodes.get(3).getBookieId()));
+    membership = applyPossibleSteps(membership.drainNode(nodes.get(3).getQueueNodeId()));
     assertThat(membership.listHolders(0))
         .extracting(QueueMember::address)
         .isEqualTo(nodes.subList(0, 3));
 
-    assertCopyCount(applySteps(membership.drainNode(nodes.get(4).getBookieId())), 3);
+    assertCopyCount(applySteps(membership.drainNode(nodes.get(4).getQueueNodeId())), 3);
   }
 
   @Test
@@ -205,7 +207,7 @@ final class QueuePlannerTest {
     assertOneCopyPerHost(membership);
     membership = applySteps(membership.addNode(nodes.get(5)));
     assertCopyCount(membership, 5);
-    membership = applySteps(membership.drainNode(nodes.get(1).getBookieId()));
+    membership = applySteps(membership.drainNode(nodes.get(1).getQueueNodeId()));
 
     assertOneCopyPerHost(membership);
   }
@@ -258,7 +260,7 @@ final class QueuePlannerTest {
   void keepsFiveVotesOnlyWithFiveCopies() {
     QueueMembership membership = applyPossibleSteps(createReplacementOnAThirdHost());
 
-    assertOneCopyPerHost(applySteps(membership.drainNode(nodes.getFirst().getBookieId())));
+    assertOneCopyPerHost(applySteps(membership.drainNode(nodes.getFirst().getQueueNodeId())));
   }
 
   private QueueMembership createReplacementOnAThirdHost() {
@@ -291,7 +293,7 @@ final class QueuePlannerTest {
 
     assertThat(membership.listVoters()).hasSize(3);
     assertThat(membership.stable()).isTrue();
-    assertOneCopyPerHost(applySteps(membership.drainNode(observer.address().getBookieId())));
+    assertOneCopyPerHost(applySteps(membership.drainNode(observer.address().getQueueNodeId())));
   }
 
   @Test
@@ -302,7 +304,7 @@ final class QueuePlannerTest {
     membership = applyPossibleSteps(membership);
 
     assertThat(membership.listHolders(0)).hasSize(5);
-    assertCopyCount(applySteps(membership.drainNode(nodes.getFirst().getBookieId())), 3);
+    assertCopyCount(applySteps(membership.drainNode(nodes.getFirst().getQueueNodeId())), 3);
     downNodes = Set.of();
     assertCopyCount(applySteps(membership), 5);
   }
@@ -343,7 +345,7 @@ final class QueuePlannerTest {
     nodes = createNodes(0, 1, 2, 3);
     for (int index = 1; index < 4; index++) {
       QueueMembership membership =
-          QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getBookieId());
+          QueueMembership.createInitial(1, nodes, 1).drainNode(nodes.getFirst().getQueueNodeId());
       membership = membership.withMember(membership.members().get(3).withVoter(true));
       downNodes = Set.of(nodes.get(index));
 

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class StartRegistryTest {
   @TempDir Path directory;
 
-  private StartRegistry openRegistry(String directoryName, String bookieId) throws IOException {
+  private StartRegistry openRegistry(String directoryName, String queueNodeId) throws IOException {
     Path path = Files.createDirectories(directory.resolve(directoryName));
-    return new StartRegistry(path, bookieId, new DiskRegistry(path, bookieId));
+    return new StartRegistry(path, queueNodeId, new DiskRegistry(path, queueNodeId));
   }
 
   private boolean tryStart(String directoryName) throws IOException {

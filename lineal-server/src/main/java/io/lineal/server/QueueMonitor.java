@@ -83,7 +83,7 @@ final class QueueMonitor implements AutoCloseable {
         .filter(node -> QueueAddresses.convertNode(node).equals(address))
         .map(QueueNodeConfig::name)
         .findAny()
-        .orElse(address.getBookieId());
+        .orElse(address.getQueueNodeId());
   }
 
   private QueueNodeStatus createStatus(Poll poll) {

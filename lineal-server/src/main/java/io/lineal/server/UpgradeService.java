@@ -87,7 +87,7 @@ final class UpgradeService implements AutoCloseable {
   private BuildReport.QueueNode describeQueueNode(QueueNodeAddress node) {
     Optional<QueueNodeBuild> build = QueueNodeBuild.fetchBuild(node, queue.getSiteIdentity(), tls);
     return new BuildReport.QueueNode(
-        node.getBookieId(),
+        node.getQueueNodeId(),
         build.isPresent(),
         build.map(QueueNodeBuild::version).orElse(null),
         build.filter(QueueNodeBuild::isMarked).isPresent());

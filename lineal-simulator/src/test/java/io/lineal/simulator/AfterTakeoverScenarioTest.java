@@ -46,7 +46,7 @@ final class AfterTakeoverScenarioTest extends TakeoverScenario {
    * The other sites learn of the end of the stream, but the copy that leads there never arrives.
    */
   @Test
-  void siteIsFencedAgainIfItsFinalizerIsLostWithTheReissuedRecords() {
+  void siteIsFencedAgainIfItsCoordinatorIsLostWithTheReissuedRecords() {
     loseWritesExceptAtStandbyOfSiteOne();
     takeOver(0);
     waitUntil(() -> !cluster.timelines.getMembership(2).lostRanges().isEmpty());
@@ -69,10 +69,10 @@ final class AfterTakeoverScenarioTest extends TakeoverScenario {
     long movedVersion = takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 2);
     long keptVersion = awaitVersion(update(4, KEY, "kept"));
     Runnable deliverPages = cluster.selectLeader(4).getStore().holdScanPages();
-    loseFinalizerAndResumeTheStandby();
+    loseCoordinatorAndResumeTheStandby();
     Runnable withdraw = cluster.takeoverOperator.orderTakeover(4, SiteSet.EMPTY.with(1));
-    Node finalizer = cluster.selectLeader(2);
-    waitUntil(() -> finalizer.getStore().peekVersion(KEY) == movedVersion);
+    Node coordinator = cluster.selectLeader(2);
+    waitUntil(() -> coordinator.getStore().peekVersion(KEY) == movedVersion);
 
     List<Status> statuses = new ArrayList<>();
     submitUpdate(2, KEY, reply -> statuses.add(reply.status()));
@@ -93,7 +93,7 @@ final class AfterTakeoverScenarioTest extends TakeoverScenario {
   void versionsRiseAboveThoseOfALostSuccessorAlthoughALostMoveReappears() {
     takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 2);
     long lostVersion = awaitVersion(update(1, KEY, "lost again"));
-    loseFinalizerAndResumeTheStandby();
+    loseCoordinatorAndResumeTheStandby();
 
     takeOver(1);
     liveness.checkSitesServing();
@@ -106,7 +106,7 @@ final class AfterTakeoverScenarioTest extends TakeoverScenario {
   void lostWriteThatReappearsDoesNotTakeAVersionOfTheLostSuccessor() {
     takeOverWithLostWriteAtSiteThree(/* nextMasterSite= */ 0);
     long lostVersion = awaitVersion(update(1, KEY, "lost again"));
-    loseFinalizerAndResumeTheStandby();
+    loseCoordinatorAndResumeTheStandby();
 
     takeOver(1);
     liveness.checkSitesServing();
@@ -125,7 +125,7 @@ final class AfterTakeoverScenarioTest extends TakeoverScenario {
     return version;
   }
 
-  private void loseFinalizerAndResumeTheStandby() {
+  private void loseCoordinatorAndResumeTheStandby() {
     cutOff(1);
     cluster.getNodes(3).getLast().getProcess().resume();
     environment.loop.runFor(10 * SECOND);

@@ -84,7 +84,7 @@ enum Coverage {
   RELEASE_FOR_LOST_SITE,
   REBUILD,
   REBUILD_WITH_LOG,
-  SALVAGE,
+  FORCED_RECOVERY,
   LOSS_OF_ENDED_STREAM,
   REISSUE_OF_MOVED_RECORD,
   LOST_WRITE,
@@ -95,7 +95,7 @@ enum Coverage {
   /** Returns false for a path that only a few seeds in a thousand reach. A scripted test has it. */
   boolean isCommon() {
     return this != REBUILD_WITH_LOG
-        && this != SALVAGE
+        && this != FORCED_RECOVERY
         && this != LOSS_OF_ENDED_STREAM
         && this != REISSUE_OF_MOVED_RECORD
         && this != TAKEOVER_OF_TWO_SITES

@@ -20,7 +20,7 @@ class FullLogTakeoverScenarioTest extends ScriptedScenario {
 
   /** Only the end of the takeover lets site 2 import the mutations of site 1, and so trim them. */
   @Test
-  void takeoverEndsAlthoughNoSurvivorCanImportFromTheFinalizer() {
+  void takeoverEndsAlthoughNoSurvivorCanImportFromTheCoordinator() {
     insertKeyThrough(2);
     long stallEndNanos = environment.loop.getNanos() + STALL_NANOS;
     cluster.network.stallStreams(0, 2, STALL_NANOS);

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** K4: the finalizer, site 1, merges more records from site 2 than its log holds. */
+/** K4: the coordinator, site 1, merges more records from site 2 than its log holds. */
 class MergeLogSizeScenarioTest extends ScriptedScenario {
   private static final int MAX_LOG_BYTES = 4 << 20;
   private static final int RECORD_BYTES = 40_000;
@@ -60,7 +60,7 @@ class MergeLogSizeScenarioTest extends ScriptedScenario {
     return measureLogDuringTakeover();
   }
 
-  /** Returns the largest size of the finalizer's log in bytes. */
+  /** Returns the largest size of the coordinator's log in bytes. */
   private long measureLogDuringTakeover() {
     cluster.network.stallStreams(0, 1, 600 * SECOND);
     cluster.network.stallStreams(2, 1, 600 * SECOND);

@@ -60,10 +60,10 @@ final class MessageObserver {
   private void observeCopy(Node receiver, Message.CopyRequest request) {
     Node previous =
         receiversByCopy.put(new Copy(receiver.site, request.target().toList()), receiver);
-    environment.count(Coverage.SALVAGE, request.skipsSweeps() ? 1 : 0);
+    environment.count(Coverage.FORCED_RECOVERY, request.skipsSweeps() ? 1 : 0);
     Violation.require(
         !request.skipsSweeps() || !cluster.configuration.importsByValue(),
-        "salvage with imports by value",
+        "forced recovery with imports by value",
         "%s sent %s",
         receiver,
         request);

@@ -51,7 +51,7 @@ class OldLogScenarioTest extends ScriptedScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void salvageRevivesNoKeyWhoseDeleteWasLoggedByReference(boolean isPurgedBeforeUpgrade) {
+  void forcedRecoveryRevivesNoKeyWhoseDeleteWasLoggedByReference(boolean isPurgedBeforeUpgrade) {
     Runnable upgrade = startFirstRelease();
     liveness.checkSitesServing();
     cluster.siteChanger.removeSite(2);

@@ -151,7 +151,7 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 90: a site on disks older than its trimmed log cannot salvage",
+      value = "Bug 90: a site on disks older than its trimmed log cannot force its recovery",
       withExceptions = AssertionError.class)
   void rebuildFromOldDisksEndsIfAllOtherSitesHaveLostTheirImports() {
     List.of(1, 2).forEach(site -> cluster.getLog(site).suspendTrimming());

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** K5: the finalizer, site 0, is drained, so it names another survivor as the successor. */
+/** K5: the coordinator, site 0, is drained, so it names another survivor as the successor. */
 class SuccessorChoiceScenarioTest extends ScriptedScenario {
   SuccessorChoiceScenarioTest() {
     super(

@@ -24,7 +24,7 @@ final class TakeoverChecker {
   private final Set<Map.Entry<Integer, Member>> seenMembers = new HashSet<>();
 
   /** The last site that has finalized each fence. The reissues of any other one are lost. */
-  private final Map<Fence, Integer> finalizers = new HashMap<>();
+  private final Map<Fence, Integer> coordinators = new HashMap<>();
 
   private record Fence(int site, long baseSequence) {}
 
@@ -98,7 +98,7 @@ final class TakeoverChecker {
     for (int lostSite : lostSites.toList()) {
       Member member = membership.getMember(lostSite);
       finalizedIncarnations[lostSite] = member.incarnation();
-      finalizers.put(new Fence(lostSite, member.getBaseSequence()), site);
+      coordinators.put(new Fence(lostSite, member.getBaseSequence()), site);
     }
     List<LostRange> ranges = membership.lostRanges();
     environment.count(
@@ -119,12 +119,12 @@ final class TakeoverChecker {
     Fence fence = new Fence(id.origin(), id.sequence() & ~1L);
     return ranges.stream().noneMatch(range -> range.contains(id.origin(), id.sequence()))
         && (id.author() == id.origin()
-            || finalizers.getOrDefault(fence, -1) == id.author()
-            || ranges.stream().anyMatch(range -> isSalvagedBy(range, id)));
+            || coordinators.getOrDefault(fence, -1) == id.author()
+            || ranges.stream().anyMatch(range -> isForciblyRecoveredBy(range, id)));
   }
 
   /** B11: a rebuild reissues a former site's records with the end of that site's range. */
-  private static boolean isSalvagedBy(LostRange range, Commit.MutationId id) {
+  private static boolean isForciblyRecoveredBy(LostRange range, Commit.MutationId id) {
     return range.kind() == LostRange.Kind.REBUILD
         && range.site() == id.origin()
         && range.endSequence() == id.sequence();

@@ -148,7 +148,7 @@ class TakeoverScenarioTest extends TakeoverScenario {
     assertThat(awaitVersion(update(3, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
   }
 
-  /** C11: the finalizer raises every record of the lost site, and all replicas then copy it. */
+  /** C11: the coordinator raises every record of the lost site, and all replicas then copy it. */
   @Test
   void takeoverReissuesNoRecordOfASuspect() {
     awaitVersion(update(0, OTHER_KEY, "password"));

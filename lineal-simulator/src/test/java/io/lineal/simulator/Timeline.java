@@ -174,7 +174,7 @@ final class Timeline {
             .orElse(Commit.NEVER_EXISTED);
     int lostCount = 0;
     for (Commit lost = latest; !kept.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
-      // The reissues of a finalizer that was lost too are no writes, so no range reports them.
+      // The reissues of a coordinator that was lost too are no writes, so no range reports them.
       if (!lost.isReissue() || lost.ids.stream().anyMatch(survives)) {
         checkReported(lost, ranges);
       }

@@ -49,7 +49,7 @@ final class Timelines {
   private final Map<Long, Write> writesById = new HashMap<>();
   private final Map<Key, Timeline> timelines = new TreeMap<>();
   private final List<Membership> memberships;
-  private final Set<Integer> salvagedSites = new HashSet<>();
+  private final Set<Integer> forciblyRecoveredSites = new HashSet<>();
   private final Set<Long> versionOffsets = new HashSet<>();
   private boolean loadPending;
   private BiConsumer<Key, Commit> commitListener = (_, _) -> {};
@@ -148,7 +148,7 @@ final class Timelines {
 
   void replaceLog(int site) {
     memberships.set(site, Membership.createInitial(0, SiteSet.ofFirst(siteCount)));
-    salvagedSites.remove(site);
+    forciblyRecoveredSites.remove(site);
     keyChecker.recordLoss(site);
     membershipChecker.replaceLog(site);
   }
@@ -203,7 +203,7 @@ final class Timelines {
       environment.trace("site %d commits %s", site, member);
     }
     if (member.phase() == Member.Phase.EXPORTING) {
-      salvagedSites.add(site);
+      forciblyRecoveredSites.add(site);
     } else if (member.isServing()
         && previous.phase() == Member.Phase.REBUILDING
         && !takeoverChecker.isTakenOver(site)) {
@@ -221,19 +221,20 @@ final class Timelines {
   /** B11: a former site's loss counts only with a {@code range} that reports no time. */
   private static List<LostRange> listEndedSiteRanges(Membership membership, LostRange range) {
     return membership.lostRanges().stream()
-        .filter(other -> isSalvageSequence(membership, other.site(), other.endSequence()))
+        .filter(other -> isForcedRecoverySequence(membership, other.site(), other.endSequence()))
         .filter(_ -> range.lastCommitMillis() == 0)
         .toList();
   }
 
-  private static boolean isSalvageSequence(Membership membership, int origin, long sequence) {
+  private static boolean isForcedRecoverySequence(
+      Membership membership, int origin, long sequence) {
     return membership.getEndedSites().contains(origin)
-        && sequence >= membership.getMember(origin).getSalvageSequence();
+        && sequence >= membership.getMember(origin).getForcedRecoverySequence();
   }
 
-  private boolean isSalvaged(int site, Change copy) {
+  private boolean isForciblyRecovered(int site, Change copy) {
     return getOwnMember(site).phase() == Member.Phase.REBUILDING
-        && isSalvageSequence(getMembership(site), copy.getOrigin(), copy.getSequence());
+        && isForcedRecoverySequence(getMembership(site), copy.getOrigin(), copy.getSequence());
   }
 
   private void recordChange(int site, Member member, Change change) {
@@ -281,7 +282,7 @@ final class Timelines {
 
   private boolean isReissue(int site, Change change) {
     Member origin = getMembership(site).getMember(change.getOrigin());
-    if (isSalvaged(site, change)) {
+    if (isForciblyRecovered(site, change)) {
       return true;
     }
     return change.getOrigin() == site
@@ -319,7 +320,7 @@ final class Timelines {
               null));
       environment.count(Coverage.RAISE_ABOVE_LOST_IMPORTS, copy.getOrigin() == site ? 0 : 1);
     }
-    if ((copy.getOrigin() == site || isSalvaged(site, copy))
+    if ((copy.getOrigin() == site || isForciblyRecovered(site, copy))
         && !takeoverChecker.isTakenOver(site)) {
       timeline.recordReissue(number);
     }
@@ -423,7 +424,7 @@ final class Timelines {
   }
 
   private void finishRebuild(LostRange range, List<LostRange> endedSiteRanges) {
-    boolean hadLog = salvagedSites.remove(range.site());
+    boolean hadLog = forciblyRecoveredSites.remove(range.site());
     environment.count(hadLog ? Coverage.REBUILD_WITH_LOG : Coverage.REBUILD);
     environment.count(Coverage.LOSS_OF_ENDED_STREAM, endedSiteRanges.size());
     for (Timeline timeline : timelines.values()) {

@@ -26,7 +26,9 @@ public record MembershipReport(
       int replicaCount,
       int leaderCount) {}
 
-  /** {@code address} is that of the bookie. The previous release reports no {@code group}. */
+  /**
+   * {@code address} is that of the ledger server. The previous release reports no {@code group}.
+   */
   public record QueueMember(
       String address, int group, boolean draining, boolean ready, boolean voter, int logCount) {
     public QueueMember {

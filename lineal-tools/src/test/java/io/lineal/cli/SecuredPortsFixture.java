@@ -151,7 +151,7 @@ abstract class SecuredPortsFixture {
     }
   }
 
-  /** Connects to the bookie port of {@link #queueNode}, and expects a node named {@code host}. */
+  /** Connects to the ledger port of {@link #queueNode}, and expects a node named {@code host}. */
   boolean receivesHelloFrom(String host) throws IOException {
     SecurityDirectory directory =
         SecurityDirectory.find(secured.getCluster().getConfig()).orElseThrow();

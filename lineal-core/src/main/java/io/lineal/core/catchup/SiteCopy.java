@@ -88,7 +88,8 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void finish() {
-    // B11: in a rebuild, only its end raises the cursor of a salvage, so that a later leader can
+    // B11: in a rebuild, only its end raises the cursor of a forced recovery, so that a later
+    // leader can
     // tell its records from those of an old disk.
     SequenceVector zero = new SequenceVector();
     commitLog.addCopyEnd(

@@ -108,8 +108,10 @@ public final class SiteCopyCoordinator {
         : isCopyAllowed(base, target, fencedSites);
   }
 
-  /** B11: returns true if {@link #startSalvage} may copy from {@code base} to {@code target}. */
-  public boolean isSalvageAllowed(SequenceVector base, SequenceVector target) {
+  /**
+   * B11: returns true if {@link #startForcedRecovery} may copy from {@code base} to {@code target}.
+   */
+  public boolean isForcedRecoveryAllowed(SequenceVector base, SequenceVector target) {
     return avoidsLostWrites(base, target, membership.getPending().getEndedSites());
   }
 
@@ -130,7 +132,7 @@ public final class SiteCopyCoordinator {
 
   private boolean isAllowed(SiteCopy current) {
     return (current.skipsSweeps() && mergedSites.isEmpty())
-        ? isSalvageAllowed(current.getBase(), current.getTarget())
+        ? isForcedRecoveryAllowed(current.getBase(), current.getTarget())
         : isMergeAllowed(
             current.getBase(), current.getTarget(), mergedSites, current.skipsSweeps());
   }
@@ -210,7 +212,7 @@ public final class SiteCopyCoordinator {
   }
 
   /** B11: copies from an incomplete {@code source} to a site that has no purged record. */
-  public void startSalvage(
+  public void startForcedRecovery(
       SourceSite source, SequenceVector base, SequenceVector target, Runnable onFinished) {
     startCopy(List.of(source), base, target, /* skipsSweeps= */ true, onFinished);
   }

@@ -46,8 +46,8 @@ public record LostRange(
   }
 
   /**
-   * Returns true if {@code sequence} may be a later incarnation's base, final or salvage sequence.
-   * Reissues share those, so they identify no single version of a record.
+   * Returns true if {@code sequence} may be a later incarnation's base, final or forced recovery
+   * sequence. Reissues share those, so they identify no single version of a record.
    */
   public static boolean mayBeReissue(long sequence) {
     long incarnationLength = Member.getBaseSequence(1);

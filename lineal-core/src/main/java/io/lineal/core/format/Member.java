@@ -190,7 +190,7 @@ public record Member(
   }
 
   /** B11: returns a sequence above all that a removed or taken-over site has used. */
-  public long getSalvageSequence() {
+  public long getForcedRecoverySequence() {
     return isDeclaredLost() ? getFinalSequence() + 1 : getBaseSequence(incarnation + 1);
   }
 
@@ -250,7 +250,7 @@ public record Member(
   }
 
   /**
-   * Returns the entry that ends the takeover of this site. If the finalizer is lost too, another
+   * Returns the entry that ends the takeover of this site. If the coordinator is lost too, another
    * site finishes the same takeover. The revision is derived from the cluster's {@code
    * firstVersion}, which has risen by then, so that the later result supersedes the earlier.
    */

@@ -31,7 +31,7 @@ public record Succession(Membership membership) {
    * Returns the site that finalizes {@code partition}: the first active one in an order that
    * differs between partitions. It changes only if that site is lost too.
    */
-  public int selectFinalizer(int partition) {
+  public int selectCoordinator(int partition) {
     int siteCount = membership.members().size();
     return IntStream.range(partition, partition + siteCount)
         .map(index -> index % siteCount)

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * @param proposedSites K1: the sites that this one is about to fence
  * @param adoptedFirstVersion K8: the cluster's first version when this site had last rewritten all
  *     the records that it inherits, or 0
- * @param pendingRanges K4: the lost ranges above which this site, as the finalizer of an unfinished
- *     takeover, has started to raise records
+ * @param pendingRanges K4: the lost ranges above which this site, as the coordinator of an
+ *     unfinished takeover, has started to raise records
  * @param fencedFirstVersion K7: the cluster's first version just before this site was fenced
  * @param successorSite K6: the site that inherits this one's records, once it is taken over
  */

@@ -120,7 +120,8 @@ public final class Standbys {
 
   /**
    * B11: returns true if every standby follows this leader, and none lacks fewer imports. Such a
-   * standby may be too impaired for a handover (B7), and a salvage would give up what it has.
+   * standby may be too impaired for a handover (B7), and a forced recovery would give up what it
+   * has.
    */
   public boolean isLeaderBestSource() {
     long missingCount = replica.state().getProgress().countMissingImports();

@@ -50,11 +50,11 @@ final class Rebuilder {
   private final Member member;
   private final ReissueAuditor auditor;
   private final PartitionWalk reissue;
-  private final SalvagePolicy salvagePolicy;
+  private final ForcedRecoveryPolicy forcedRecoveryPolicy;
   private Phase phase = Phase.SEALING;
 
   /** B11: true if no site is a complete source, so that the copies have no sweeps. */
-  private boolean salvaging;
+  private boolean isRecoveryForced;
 
   /** B11: the mutations of removed or taken-over sites that no site has any more. */
   private List<LostRange> endedSiteRanges = List.of();
@@ -114,7 +114,7 @@ final class Rebuilder {
         new PartitionWalk(
             replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
     this.merged = new SequenceVector();
-    this.salvagePolicy = new SalvagePolicy(replica, membership, sites);
+    this.forcedRecoveryPolicy = new ForcedRecoveryPolicy(replica, membership, sites);
   }
 
   /** Returns false once the rebuild has ended, or its incarnation was refused. */
@@ -140,7 +140,7 @@ final class Rebuilder {
     }
     List<Integer> unavailableSites = exchange.listUnavailableSites();
     return unavailableSites.isEmpty() && phase == Phase.COPYING && !copier.isCopying()
-        ? salvagePolicy.listAwaitedSites()
+        ? forcedRecoveryPolicy.listAwaitedSites()
         : unavailableSites;
   }
 
@@ -169,7 +169,7 @@ final class Rebuilder {
       membership.update(pending -> pending.releaseForLostSite(runtime.getSite()));
       unmergedSites.addAll(sites);
       phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
-      salvagePolicy.restartDelay();
+      forcedRecoveryPolicy.restartDelay();
       retryExpiryNanos =
           runtime.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
       commitLog.addBarrier(
@@ -186,13 +186,13 @@ final class Rebuilder {
     }
     Optional<RemoteSite> source = unmergedSites.stream().filter(this::isSource).findFirst();
     if (source.isPresent()) {
-      salvagePolicy.restartDelay();
+      forcedRecoveryPolicy.restartDelay();
       startCopy(source.get());
-    } else if (phase == Phase.COPYING && salvagePolicy.isSalvageDue()) {
+    } else if (phase == Phase.COPYING && forcedRecoveryPolicy.isForcedRecoveryDue()) {
       LOGGER.warn(
           "Partition {} is rebuilt from incomplete sites: no replica has all imports",
           runtime.settings().partition());
-      salvaging = true;
+      isRecoveryForced = true;
       phase = Phase.MERGING;
     }
   }
@@ -202,8 +202,8 @@ final class Rebuilder {
       return false;
     }
     SequenceVector cursor = site.getStatus().cursor();
-    return salvaging
-        ? copier.isSalvageAllowed(merged, cursor)
+    return isRecoveryForced
+        ? copier.isForcedRecoveryAllowed(merged, cursor)
         : (phase == Phase.MERGING || hasEndedStreams(site)) && copier.isCopyAllowed(merged, cursor);
   }
 
@@ -214,8 +214,8 @@ final class Rebuilder {
           awaitingCommit = true;
           commitLog.addBarrier(() -> finishCopy(source, status));
         };
-    if (salvaging) {
-      copier.startSalvage(source, merged, status.cursor(), onFinished);
+    if (isRecoveryForced) {
+      copier.startForcedRecovery(source, merged, status.cursor(), onFinished);
     } else {
       List<RemoteSite> sources = phase == Phase.MERGING ? List.of(source) : sites;
       copier.startCopy(sources, merged, status.cursor(), onFinished);
@@ -228,7 +228,7 @@ final class Rebuilder {
    * merge (A5).
    */
   private boolean hasEndedStreams(RemoteSite source) {
-    SequenceVector required = salvagePolicy.computeRequired();
+    SequenceVector required = forcedRecoveryPolicy.computeRequired();
     return membership.getPending().getEndedSites().stream()
         .allMatch(origin -> source.hasApplied(origin, required.get(origin)));
   }
@@ -250,8 +250,8 @@ final class Rebuilder {
 
   private void startReissue() {
     endedSiteRanges =
-        salvagePolicy.createLostRanges(merged).stream()
-            .filter(range -> salvaging || salvagePolicy.hasReissuedRecord(range))
+        forcedRecoveryPolicy.createLostRanges(merged).stream()
+            .filter(range -> isRecoveryForced || forcedRecoveryPolicy.hasReissuedRecord(range))
             .toList();
     auditor.startAudit(RemoteSite.listServingSites(sites), new SequenceVector());
     phase = Phase.REISSUING;
@@ -366,13 +366,16 @@ final class Rebuilder {
   private void finishRebuild() {
     LostRange range = createLostRange();
     SequenceVector base = new SequenceVector();
-    SequenceVector target = salvaging ? merged.copy() : base.copy();
+    SequenceVector target = isRecoveryForced ? merged.copy() : base.copy();
     target.set(runtime.getSite(), range.endSequence());
     endedSiteRanges.forEach(ended -> target.set(ended.site(), ended.endSequence()));
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
     endedSiteRanges.forEach(this::addEndedSiteRange);
-    if (followsTakeover(range) && !hasReissuedRecords && !salvaging && endedSiteRanges.isEmpty()) {
+    if (followsTakeover(range)
+        && !hasReissuedRecords
+        && !isRecoveryForced
+        && endedSiteRanges.isEmpty()) {
       membership.update(
           pending -> pending.withLostRange(range.withKind(LostRange.Kind.EMPTY_REJOIN)));
     } else {

@@ -35,7 +35,7 @@ public final class SiteLifecycle {
   private final SiteRemoval removal;
   private final SiteTakeover takeover;
   private final TombstonePurge purge;
-  private final LoneSiteSalvage loneSiteSalvage;
+  private final LoneSiteRecovery loneSiteRecovery;
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
@@ -71,7 +71,7 @@ public final class SiteLifecycle {
         new SiteTakeover(
             replica, commitLog, leadership, membership, replication, repairer, moveSubmitter);
     this.purge = new TombstonePurge(replica, commitLog, membership, replication);
-    this.loneSiteSalvage = new LoneSiteSalvage(replica, commitLog, replication);
+    this.loneSiteRecovery = new LoneSiteRecovery(replica, commitLog, replication);
     membership.setChangeListener(replication::updateSites);
   }
 
@@ -143,7 +143,7 @@ public final class SiteLifecycle {
     if (mayChangeInsertTable()) {
       insertMover.moveRecords();
       purge.tick();
-      loneSiteSalvage.tick();
+      loneSiteRecovery.tick();
     }
     drainer.tick();
   }

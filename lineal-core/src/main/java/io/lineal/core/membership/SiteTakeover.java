@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this site's steps of a takeover (K1 to K8): {@link FenceProposer} if it got the command,
- * {@link StreamFinalizer} if it is the partition's finalizer, and {@link RecordAdopter} if it is
- * the successor.
+ * {@link TakeoverCoordinator} if it is the partition's coordinator, and {@link RecordAdopter} if it
+ * is the successor.
  */
 final class SiteTakeover {
   private final ReplicaView replica;
@@ -33,7 +33,7 @@ final class SiteTakeover {
   private final RecordRepairer repairer;
   private final MoveSubmitter moveSubmitter;
   private final FenceProposer proposer;
-  private @Nullable StreamFinalizer finalizer;
+  private @Nullable TakeoverCoordinator coordinator;
   private @Nullable RecordAdopter adopter;
 
   SiteTakeover(
@@ -64,16 +64,16 @@ final class SiteTakeover {
   }
 
   void handleAuditMessage(int node, Message message) {
-    if (finalizer != null) {
-      finalizer.handleAuditMessage(node, message);
+    if (coordinator != null) {
+      coordinator.handleAuditMessage(node, message);
     }
   }
 
   void tick() {
     proposer.tick();
     Membership pending = membership.getPending();
-    if (finalizer != null && !finalizer.isCurrent()) {
-      finalizer = null;
+    if (coordinator != null && !coordinator.isCurrent()) {
+      coordinator = null;
     }
     if (!leadership.isActive() || !membership.getOwnMember().isServing()) {
       return;
@@ -83,13 +83,14 @@ final class SiteTakeover {
     }
     if (pending.getSuccession().getFencedSites().isEmpty()) {
       tickAdopter();
-    } else if (pending.getSuccession().selectFinalizer(runtime.settings().partition())
+    } else if (pending.getSuccession().selectCoordinator(runtime.settings().partition())
         == runtime.getSite()) {
-      if (finalizer == null) {
-        finalizer =
-            new StreamFinalizer(replica, commitLog, membership, replication, proposer, repairer);
+      if (coordinator == null) {
+        coordinator =
+            new TakeoverCoordinator(
+                replica, commitLog, membership, replication, proposer, repairer);
       }
-      finalizer.tick();
+      coordinator.tick();
     }
   }
 
@@ -101,9 +102,9 @@ final class SiteTakeover {
                 replication.getHeardSites().toList(),
                 proposer.getRefusal(),
                 lostSites.stream().mapToObj(this::describeLostSite).toList()));
-    return finalizer == null
+    return coordinator == null
         ? extended
-        : extended.withProgress(condition.progress(), finalizer.listAwaitedSites());
+        : extended.withProgress(condition.progress(), coordinator.listAwaitedSites());
   }
 
   /** K5: a site that has every surviving mutation needs no copy to reach the end of a range. */

@@ -249,7 +249,8 @@ final class Importer {
     if (copier.isCopying()) {
       copier.tick();
     } else {
-      findCopySource().ifPresentOrElse(copier::startOrResumeCopy, this::copyFromAwaitingFinalizer);
+      findCopySource()
+          .ifPresentOrElse(copier::startOrResumeCopy, this::copyFromAwaitingCoordinator);
     }
     importChanges();
   }
@@ -300,11 +301,11 @@ final class Importer {
   }
 
   /**
-   * K5: a finalizer that is the only possible successor waits until a drained site has its moves.
-   * If this site cannot get them by replay, it copies from the finalizer despite the fences. That
-   * brings only such writes of the fenced sites as the finalizer holds, and so keeps or reissues.
+   * K5: a coordinator that is the only possible successor waits until a drained site has its moves.
+   * If this site cannot get them by replay, it copies from the coordinator despite the fences. That
+   * brings only such writes of the fenced sites as the coordinator holds, and so keeps or reissues.
    */
-  private void copyFromAwaitingFinalizer() {
+  private void copyFromAwaitingCoordinator() {
     Membership pending = membership.getPending();
     SiteSet fencedSites = pending.getSuccession().getFencedSites();
     Member own = pending.getMember(runtime.getSite());
@@ -323,7 +324,8 @@ final class Importer {
     }
     RemoteSite source = successors.getFirst();
     SequenceVector base = replica.state().getProgress().cursor();
-    if (source.getSite() == pending.getSuccession().selectFinalizer(runtime.settings().partition())
+    if (source.getSite()
+            == pending.getSuccession().selectCoordinator(runtime.settings().partition())
         && source.isReachable()
         && source.getMembership().hasSameLosses(pending)
         && !base.covers(source.getSite(), source.getLastSequence())

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a queue node's {@link LedgerStore} to storage nodes, on the bookie port. */
+/** Serves a queue node's {@link LedgerStore} to storage nodes, on the ledger port. */
 public final class LedgerServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
 

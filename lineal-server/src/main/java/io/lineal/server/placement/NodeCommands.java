@@ -203,7 +203,7 @@ public final class NodeCommands {
   /** Blocks for up to a second if the node is frozen. */
   private MembershipReport.QueueMember describeQueueNode(QueueMember member, QueueMembership logs) {
     return new MembershipReport.QueueMember(
-        member.address().getBookieId(),
+        member.address().getQueueNodeId(),
         member.group(),
         member.isDraining(),
         QueueNode.isReady(member.address(), queue.getSiteIdentity(), tls),

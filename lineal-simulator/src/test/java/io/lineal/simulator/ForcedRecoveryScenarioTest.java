@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** B10, B11: site 0 is destroyed while the other sites have lost their imports by reference. */
-class SalvageScenarioTest extends ScriptedScenario {
+class ForcedRecoveryScenarioTest extends ScriptedScenario {
   private static final Key LOST_KEY = Key.of("lost");
   private static final long STALL_NANOS = 60 * SECOND;
 
-  SalvageScenarioTest() {
+  ForcedRecoveryScenarioTest() {
     super(
         new Configuration(
                 List.of(2, 2, 2),
@@ -196,7 +196,7 @@ class SalvageScenarioTest extends ScriptedScenario {
     rebuildSiteZero();
 
     liveness.checkConvergence();
-    assertThat(environment.getCoverage()).containsKey(Coverage.SALVAGE);
+    assertThat(environment.getCoverage()).containsKey(Coverage.FORCED_RECOVERY);
     assertThat(awaitVersion(readAny(0, KEY))).isZero();
     assertThat(awaitVersion(readAny(0, OTHER_KEY))).isEqualTo(1);
     liveness.checkKeysWritable();

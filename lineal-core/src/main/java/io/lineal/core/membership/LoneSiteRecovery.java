@@ -11,13 +11,13 @@ import io.lineal.core.replication.Replication;
  * B11: ends the wait of a cluster's last site for imports that its log has only by reference. No
  * site can send them, and no record needs them: each has since moved here, in full (B3).
  */
-final class LoneSiteSalvage {
+final class LoneSiteRecovery {
   private final ReplicaView replica;
   private final CommitLog commitLog;
   private final Replication replication;
   private boolean awaitingCommit;
 
-  LoneSiteSalvage(ReplicaView replica, CommitLog commitLog, Replication replication) {
+  LoneSiteRecovery(ReplicaView replica, CommitLog commitLog, Replication replication) {
     this.replica = replica;
     this.commitLog = commitLog;
     this.replication = replication;

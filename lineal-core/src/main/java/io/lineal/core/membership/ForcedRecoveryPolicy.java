@@ -12,7 +12,7 @@ import java.util.List;
  * B11: decides when a rebuild or a takeover stops waiting for a complete source, and which
  * mutations of removed or taken-over sites a rebuild then gives up.
  */
-final class SalvagePolicy {
+final class ForcedRecoveryPolicy {
   /** Lets a standby that has the missing imports become its site's leader first (B7). */
   private static final long DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -21,7 +21,8 @@ final class SalvagePolicy {
   private final List<RemoteSite> sites;
   private long absenceNanos;
 
-  SalvagePolicy(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
+  ForcedRecoveryPolicy(
+      ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
     this.membership = membership;
     this.sites = sites;
@@ -33,11 +34,11 @@ final class SalvagePolicy {
   }
 
   /** Returns true if no replica has the missing imports. Runs in each tick that has no source. */
-  boolean isSalvageDue() {
+  boolean isForcedRecoveryDue() {
     return hasDelayEnded() && !mayHavePurgedRecords();
   }
 
-  /** Like {@link #isSalvageDue}, for a site that has replayed its whole log. */
+  /** Like {@link #isForcedRecoveryDue}, for a site that has replayed its whole log. */
   boolean hasDelayEnded() {
     if (!listAwaitedSites().isEmpty()) {
       restartDelay();
@@ -79,7 +80,8 @@ final class SalvagePolicy {
                     origin,
                     merged.get(origin),
                     Math.max(
-                        pending.getMember(origin).getSalvageSequence(), findLastEnd(origin) + 1),
+                        pending.getMember(origin).getForcedRecoverySequence(),
+                        findLastEnd(origin) + 1),
                     /* lastCommitMillis= */ 0,
                     LostRange.Kind.REBUILD))
         .filter(

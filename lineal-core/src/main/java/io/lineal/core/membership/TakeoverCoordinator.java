@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * K3 to K5: one leader's attempt to end the streams of the fenced sites, and to name their
  * successor. A later leader, or another fence, starts again.
  */
-final class StreamFinalizer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StreamFinalizer.class);
+final class TakeoverCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverCoordinator.class);
 
   /** Shorter than the wait for the last retries (T1), so silent witnesses delay no takeover. */
   private static final Duration AUDIT_STALL_TIMEOUT = Duration.ofSeconds(8);
@@ -43,7 +43,7 @@ final class StreamFinalizer {
   private final FenceProposer proposer;
   private final SiteCopyCoordinator copier;
   private final ReissueAuditor auditor;
-  private final SalvagePolicy salvagePolicy;
+  private final ForcedRecoveryPolicy forcedRecoveryPolicy;
   private final Membership initial;
   private final SiteSet fencedSites;
   private final List<RemoteSite> unmergedSites = new ArrayList<>();
@@ -72,7 +72,7 @@ final class StreamFinalizer {
     FINISHING
   }
 
-  StreamFinalizer(
+  TakeoverCoordinator(
       ReplicaView replica,
       CommitLog commitLog,
       MembershipController membership,
@@ -87,7 +87,8 @@ final class StreamFinalizer {
     this.proposer = proposer;
     this.copier = replication.getSiteCopier();
     this.auditor = new ReissueAuditor(replica, repairer, AUDIT_STALL_TIMEOUT);
-    this.salvagePolicy = new SalvagePolicy(replica, membership, replication.getSites());
+    this.forcedRecoveryPolicy =
+        new ForcedRecoveryPolicy(replica, membership, replication.getSites());
     this.initial = membership.getPending();
     this.fencedSites = initial.getSuccession().getFencedSites();
   }
@@ -95,7 +96,7 @@ final class StreamFinalizer {
   boolean isCurrent() {
     Membership pending = membership.getPending();
     return hasSameLostSites(pending)
-        && pending.getSuccession().selectFinalizer(runtime.settings().partition())
+        && pending.getSuccession().selectCoordinator(runtime.settings().partition())
             == runtime.getSite();
   }
 
@@ -160,7 +161,7 @@ final class StreamFinalizer {
     fencedSites.stream()
         .forEach(site -> membership.update(pending -> pending.releaseForLostSite(site)));
     unmergedSites.addAll(sites);
-    salvagePolicy.restartDelay();
+    forcedRecoveryPolicy.restartDelay();
     phase = Phase.MERGING;
   }
 
@@ -186,7 +187,9 @@ final class StreamFinalizer {
             replication.getSites().stream().filter(site -> canSucceed(site.getSite())).toList();
       }
     }
-    if (!tryStartMerge(sources, /* skipsSweeps= */ false) && !sources.isEmpty() && isSalvageDue()) {
+    if (!tryStartMerge(sources, /* skipsSweeps= */ false)
+        && !sources.isEmpty()
+        && isForcedRecoveryDue()) {
       var _ = tryStartMerge(sources, /* skipsSweeps= */ true);
     }
   }
@@ -211,11 +214,11 @@ final class StreamFinalizer {
    * B11: returns true once no replica is left that could be a source of sweeps. This site needs
    * none, because its log has every tombstone in full (B10).
    */
-  private boolean isSalvageDue() {
+  private boolean isForcedRecoveryDue() {
     if (!replication.createRecoveryStatus().standbysLive()) {
-      salvagePolicy.restartDelay();
+      forcedRecoveryPolicy.restartDelay();
     }
-    return salvagePolicy.hasDelayEnded();
+    return forcedRecoveryPolicy.hasDelayEnded();
   }
 
   /**
