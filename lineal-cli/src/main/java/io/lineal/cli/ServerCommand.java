@@ -51,6 +51,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting.")
   private Map<String, String> overrides = new LinkedHashMap<>();
 
+  /** {@link ThreadPinner} says what this gains, and when to use it (journal/cpu-placement.md). */
   @Option(
       names = "--shard-cpus",
       split = ",",
