@@ -1,13 +1,13 @@
 # Conflicting promises
 
-A model reviewer listed every promise of 0.2.0 from the brief and the manual alone, and found 21 conflicts. The rule for each: the brief wins over the manual, a right answer wins over availability, and no promise is weakened in place of a fix.
+A model reviewer listed every promise of 0.2.0 from the specification and the manual alone, and found 21 conflicts. The rule for each: the specification wins over the manual, a right answer wins over availability, and no promise is weakened in place of a fix.
 Where the code was right and two pages only disagreed, the vaguer sentence now says what the exact one always did.
 
-## The manual promised less than the brief
+## The manual promised less than the specification
 
 | | Conflict | Outcome |
 | --- | --- | --- |
-| 1 | A change is never undone, but a takeover or rebuild undoes unsent writes, and a local read without a token can be stale | The default level is `LATEST`, and the brief allows stale reads. The loss is [bug 85](bugs/085-cut-off-or-destroyed-site.md) |
+| 1 | A change is never undone, but a takeover or rebuild undoes unsent writes, and a local read without a token can be stale | The default level is `LATEST`, and the specification allows stale reads. The loss is [bug 85](bugs/085-cut-off-or-destroyed-site.md) |
 | 2 | A write reaches every replica, and survives any minority of queue nodes | Bugs 1 to 15 fixed the queue. [10](bugs/010-rolled-back-journal-votes.md), [85](bugs/085-cut-off-or-destroyed-site.md) and [86](bugs/086-clones-and-old-copies-of-queue-disks.md) have the rest |
 | 3 | A site that was taken over answers `LATEST` behind a cut | [68](bugs/068-old-nodes-serve-after-a-takeover.md) fixed it for nodes that restart or pause, and 85 for a site that the command reaches |
 | 4 | A minimum version can return older content under a higher number | Only after writes were lost (85), or a restore discarded them. Refusing such reads for ever would lock those users out, and the content no longer exists |

@@ -31,7 +31,7 @@ of all members before it starts its replicas, for at most 3 s.
 
 **What stays.** All of these must coincide: a whole disk returns to a snapshot, the entry's other holder is down, the third node was down when the entry was
 written, and no storage node that is up has a record beyond the snapshot. A node has none if it was down too or has a new disk, or if the lost entries are from the last 50 ms before a crash (150 ms if the leader stays down).
-Every node that is up is then exactly as if the site had crashed at the time of the snapshot, and had lost one queue node and one storage node. The brief requires the site to serve in that state, so no fix is possible.
+Every node that is up is then exactly as if the site had crashed at the time of the snapshot, and had lost one queue node and one storage node. The specification requires the site to serve in that state, so no fix is possible.
 A storage node that is slower to start than those 3 s cannot be told from a dead one.
 
 Other sites are not asked, because a site that is cut off must serve. One that has a lost write stops the site afterwards, and a rebuild restores the write ([bug 102](102-site-on-earlier-disk-copies.md)).

@@ -45,7 +45,7 @@ Nothing takes a site over by itself, and the command retires it or demands that 
 **The destroyed site.** A one-site write is acknowledged once the site's queue has it. If the site is cut off, no other disk can have it, and destroying the site's disks destroys it.
 Avoiding that means waiting for another site, which is what `SITES 2` does. As the only mode, it would add a WAN round trip to every write, and stop a cut-off site.
 
-The brief asks for a write to survive the loss of one node or of a minority of queue nodes, and both hold here.
+The specification asks for a write to survive the loss of one node or of a minority of queue nodes, and both hold here.
 
 I built neither, because each trades F6 for it. Every write that any other site has applied does survive ([bug 88](088-imports-by-reference-lose-writes.md)).
 

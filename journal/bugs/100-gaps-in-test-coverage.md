@@ -7,7 +7,7 @@ A review of the tests found these gaps.
 | Gap | State |
 | --- | --- |
 | No test covered the fixed race of `SegmentPool.delete`, which lost entries | Fixed: `SegmentPoolTest.keepsTheFileOfASpareThatIsCreatedDuringADeletion` |
-| CI ran 7 of the 47 fault scenarios, and neither `storage-node-death` nor `site-cut-off` | Fixed: `CheckOutagesTest` adds those two, so CI has the brief's three failures. The other 38 do not fit its time |
+| CI ran 7 of the 47 fault scenarios, and neither `storage-node-death` nor `site-cut-off` | Fixed: `CheckOutagesTest` adds those two, so CI has the specification's three failures. The other 38 do not fit its time |
 | 11 of 32 planted bugs of the purge were never found ([tombstone purge](../tombstone-purge.md)) | Fixed, below |
 | No test covered two safety rules of takeovers: K9 while the successor logs a rejoin, and K4 during a second fence ([site takeover](../site-takeover.md#planted-bugs)) | Fixed, below |
 | No copy of a full-size standby was audited | Done once, outside CI: after [a rebuild of 16 million records under load](091-unexplained-stalls-under-load.md#at-the-full-size), `verify` found no difference |
