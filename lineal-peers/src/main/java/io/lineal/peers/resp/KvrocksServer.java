@@ -27,6 +27,12 @@ public final class KvrocksServer implements RespServer {
         "4096",
         "--rocksdb.compression",
         "lz4",
+        "--rocksdb.enable_blob_files",
+        "yes",
+        "--rocksdb.min_blob_size",
+        "512",
+        "--enable-blob-cache",
+        "yes",
         "--rocksdb.wal_size_limit_mb",
         "512");
   }
