@@ -27,18 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
 final class CachedStore implements PartitionStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CachedStore.class);
-
-  /** The index cannot be evicted, so a store whose index outgrows the rest exceeds its memory. */
-  private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
-
-  private static final double MAX_DELTA_MEMORY_FRACTION = 0.7;
-
   /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
   private static final double OUTLINE_DELTA_FRACTION = 0.98;
 
@@ -51,7 +42,6 @@ final class CachedStore implements PartitionStore {
 
   private static final long LOAN_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
   private static final long IDLE_LOAN_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MEMORY_WARNING_PERIOD_NANOS = Duration.ofHours(1).toNanos();
 
   private final SlotRange slots;
   private final RecordCache cache;
@@ -68,17 +58,15 @@ final class CachedStore implements PartitionStore {
   private final HotKeyLoader hotKeyLoader;
   private final FileScanner fileScanner;
   private final MemoryLoan loan;
-  private final long minCacheBytes;
+  private final MemoryBudget memory;
   private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
   private final List<Key> uncachedKeys = new ArrayList<>();
   private Consumer<Key> damageListener = _ -> {};
   private volatile @Nullable CompletableFuture<?> filesClosed;
-  private long memoryBytes;
   private long lookupCount;
   private long missCount;
   private long loanMissCount;
-  private long nextWarningNanos;
 
   /**
    * Creates a store. The owner thread must then call {@link #start}.
@@ -100,17 +88,16 @@ final class CachedStore implements PartitionStore {
     RecordBuffer buffer = new RecordBuffer(cache);
     this.log = log;
     this.tasks = tasks;
-    this.memoryBytes = memoryBytes;
-    this.minCacheBytes = minCacheBytes;
     this.loan = loan;
     this.onClose = onClose;
-    initialMetadata = log.getMetadata();
+    initialMetadata = log.getFiles().getMetadata();
+    memory = new MemoryBudget(slots, cache, log, tasks, loan, memoryBytes, minCacheBytes);
     cleaner = new Cleaner(log, tasks, new Access(), maxSegmentAge);
     warmer = new Warmer(log, tasks, new Access());
     fileScanner = new FileScanner(cache, log, tasks);
-    writeBack = new WriteBack(cache, buffer, log, cleaner, () -> areDeltasAbove(1));
+    writeBack = new WriteBack(cache, buffer, log, cleaner, () -> memory.areDeltasAbove(1));
     flusher = new Flusher(cache, log, writeBack, tasks);
-    evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
+    evictor = new Evictor(cache, writeBack, tasks, memory::isCacheAbove);
     updater = new RecordUpdater(cache, buffer, evictor);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
     hitSampler = new HitSampler(cache);
@@ -121,7 +108,7 @@ final class CachedStore implements PartitionStore {
     log.start();
     cleaner.start();
     warmer.start();
-    nextWarningNanos = tasks.getNanos();
+    memory.start();
     tasks.schedule(LOAN_PERIOD_NANOS, this::adjustLoan);
   }
 
@@ -230,7 +217,7 @@ final class CachedStore implements PartitionStore {
     log.appendCompressed(key, record, length, body, bodyOffset, bodyLength);
     log.getExpiries()
         .put(key, RecordFormat.getExpiryMillis(record, 0), RecordFormat.getMasterSite(record, 0));
-    if (!isAbove(1)) {
+    if (!memory.isCacheAbove(1)) {
       cache.addClean(key, record, length);
     }
     evictor.scheduleIfNeeded();
@@ -240,7 +227,8 @@ final class CachedStore implements PartitionStore {
   public boolean peekUncached(Key key, int deltaLength, byte[] header) {
     IndexEntry entry = log.getIndex().find(key);
     if (entry == null
-        || (deltaLength > 0 && (areDeltasAbove(1) || !log.canAddDelta(key, entry, deltaLength)))) {
+        || (deltaLength > 0
+            && (memory.areDeltasAbove(1) || !log.canAddDelta(key, entry, deltaLength)))) {
       return false;
     }
     entry.writeHeader(header);
@@ -251,7 +239,7 @@ final class CachedStore implements PartitionStore {
   public byte @Nullable [] findOutline(Key key, int deltaLength) {
     // The index lags behind a cached placeholder, which the core treats as not cached.
     IndexEntry entry = cache.find(key) == RecordCache.NONE ? log.getIndex().find(key) : null;
-    return entry == null || (deltaLength > 0 && areDeltasAbove(OUTLINE_DELTA_FRACTION))
+    return entry == null || (deltaLength > 0 && memory.areDeltasAbove(OUTLINE_DELTA_FRACTION))
         ? null
         : log.createOutline(key, entry, deltaLength);
   }
@@ -262,7 +250,7 @@ final class CachedStore implements PartitionStore {
     if (isUnreadable(key)) {
       cache.remove(cache.find(key));
     }
-    log.addDelta(key, source, sourceOffset, length, areDeltasAbove(RAW_DELTA_FRACTION));
+    log.addDelta(key, source, sourceOffset, length, memory.areDeltasAbove(RAW_DELTA_FRACTION));
     evictor.scheduleIfNeeded();
   }
 
@@ -320,12 +308,13 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public boolean isFull() {
-    return (evictor.isActive() && cache.getDirtyBytes() > 0 && isAbove(1)) || log.isOverfull();
+    return (evictor.isActive() && cache.getDirtyBytes() > 0 && memory.isCacheAbove(1))
+        || log.getFiles().isOverfull();
   }
 
   @Override
   public boolean isDiskStalled() {
-    return log.isStalled();
+    return log.getFiles().isStalled();
   }
 
   @Override
@@ -366,30 +355,7 @@ final class CachedStore implements PartitionStore {
   @Override
   public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
     checkOpen();
-    List<ScanPage.Entry> entries = new ArrayList<>();
-    ScanPosition next =
-        log.getIndex()
-            .walk(
-                from,
-                (key, entry) -> {
-                  entries.add(new ScanPage.Entry(key, copyHeader(key, entry)));
-                  return entries.size() < maxKeyCount;
-                });
-    return new ScanPage(entries, next);
-  }
-
-  /** The index lags only behind a dirty record. */
-  private byte[] copyHeader(Key key, IndexEntry entry) {
-    byte[] header = new byte[RecordFormat.HEADER_BYTES];
-    long cell = cache.find(key);
-    if (cell != RecordCache.NONE && cache.isDirty(cell)) {
-      cache.read(cell, 0, header, 0, header.length);
-    } else if (entry.isPlaceholder()) {
-      return RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
-    } else {
-      entry.writeHeader(header);
-    }
-    return header;
+    return new HeaderScanner(cache, log).scanHeaders(from, maxKeyCount);
   }
 
   @Override
@@ -406,7 +372,7 @@ final class CachedStore implements PartitionStore {
   @Override
   public void saveMetadata(byte[] metadata, Runnable onDurable) {
     checkOpen();
-    log.saveMetadata(metadata, onDurable);
+    log.getFiles().saveMetadata(metadata, onDurable);
   }
 
   @Override
@@ -423,17 +389,17 @@ final class CachedStore implements PartitionStore {
   public StoreStatistics getStatistics() {
     return new StoreStatistics(
         log.getIndex().getKeyCount(),
-        cache.getUsedBytes() + getIndexBytes() + getDeltaBytes(),
-        getIndexBytes(),
-        getDeltaBytes(),
+        cache.getUsedBytes() + memory.getIndexBytes() + memory.getDeltaBytes(),
+        memory.getIndexBytes(),
+        memory.getDeltaBytes(),
         cache.getDirtyBytes(),
         lookupCount - missCount,
         missCount,
         tasks.getReadCount(),
-        log.getDiskBytes(),
+        log.getFiles().getDiskBytes(),
         log.getLiveBytes(),
         isFullyCached(),
-        log.getBytesByMasterKey());
+        log.getFiles().getBytesByMasterKey());
   }
 
   @Override
@@ -468,70 +434,23 @@ final class CachedStore implements PartitionStore {
   void setMemoryBytes(long newMemoryBytes) {
     tasks.execute(
         () -> {
-          memoryBytes = newMemoryBytes;
+          memory.setMemoryBytes(newMemoryBytes);
           evictor.scheduleIfNeeded();
           warmer.start();
         });
   }
 
   private void adjustLoan() {
-    long borrowedBytes = loan.getBorrowedBytes();
-    loan.adjust(getRecordMemoryBytes(), !isFullyCached() && isAbove(WARM_FRACTION));
+    boolean hasChanged = memory.adjustLoan(!isFullyCached() && memory.isCacheAbove(WARM_FRACTION));
     evictor.scheduleIfNeeded();
-    warnIfIndexIsTooLarge();
-    boolean isIdle =
-        isFullyCached() || (loan.getBorrowedBytes() == borrowedBytes && missCount == loanMissCount);
+    boolean isIdle = isFullyCached() || (!hasChanged && missCount == loanMissCount);
     loanMissCount = missCount;
     tasks.schedule(isIdle ? IDLE_LOAN_PERIOD_NANOS : LOAN_PERIOD_NANOS, this::adjustLoan);
-  }
-
-  private void warnIfIndexIsTooLarge() {
-    if (getIndexBytes() > memoryBytes * (1 - MIN_RECORD_MEMORY_FRACTION)
-        && tasks.getNanos() - nextWarningNanos >= 0) {
-      nextWarningNanos = tasks.getNanos() + MEMORY_WARNING_PERIOD_NANOS;
-      LOGGER.warn(
-          "storage.cache_size is too small: the key index of slots {} to {} takes {} bytes, and"
-              + " their share of the setting is {} bytes. The node exceeds the setting and caches"
-              + " few records; raise it, or add storage nodes",
-          slots.firstSlot(),
-          slots.endSlot() - 1,
-          getIndexBytes(),
-          memoryBytes);
-    }
   }
 
   @Override
   public boolean isFullyCached() {
     return cache.getRecordCount() == log.getIndex().getKeyCount();
-  }
-
-  private boolean isAbove(double fraction) {
-    long shareBytes = getRecordMemoryBytes();
-    long capacityBytes = shareBytes + loan.getBorrowedBytes() - getDeltaBytes();
-    return cache.isAbove(
-        fraction, Math.max(capacityBytes, Math.max(shareBytes / 16, minCacheBytes)));
-  }
-
-  private boolean areDeltasAbove(double fraction) {
-    return log.getDeltas().getCells().isAbove(fraction, getMaxDeltaBytes());
-  }
-
-  private long getMaxDeltaBytes() {
-    return (long) (getRecordMemoryBytes() * MAX_DELTA_MEMORY_FRACTION);
-  }
-
-  private long getIndexBytes() {
-    return log.getIndex().getUsedBytes() + log.getExpiries().getUsedBytes();
-  }
-
-  private long getDeltaBytes() {
-    return log.getDeltas().getCells().getUsedBytes();
-  }
-
-  /** Returns the memory for cached records and deltas together. */
-  private long getRecordMemoryBytes() {
-    return Math.max(
-        memoryBytes - getIndexBytes(), (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
   }
 
   private void checkOpen() {
@@ -561,12 +480,12 @@ final class CachedStore implements PartitionStore {
 
     @Override
     public boolean needsWarming() {
-      return !isFullyCached() && !isAbove(WARM_FRACTION);
+      return !isFullyCached() && !memory.isCacheAbove(WARM_FRACTION);
     }
 
     @Override
     public long getMaxDeltaBytes() {
-      return CachedStore.this.getMaxDeltaBytes();
+      return memory.getMaxDeltaBytes();
     }
 
     @Override

@@ -273,11 +273,12 @@ final class Flusher {
       dirtyDeltas.removeOldestGroup();
       Flush flush = flushes.removeFirst();
       committingCount++;
-      log.commit(
-          () -> {
-            committingCount--;
-            flush.onDurable.run();
-          });
+      log.getFiles()
+          .commit(
+              () -> {
+                committingCount--;
+                flush.onDurable.run();
+              });
     }
   }
 

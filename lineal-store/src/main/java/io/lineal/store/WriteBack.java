@@ -56,7 +56,7 @@ final class WriteBack {
   }
 
   boolean canWrite() {
-    return log.hasRoom() && !cleaner.isBehind();
+    return log.getFiles().hasRoom() && !cleaner.isBehind();
   }
 
   /** Writes the whole record, and returns its length. */

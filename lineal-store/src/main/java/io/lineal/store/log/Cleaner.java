@@ -38,6 +38,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private static final double MIN_URGENCY = 0.2;
 
   private final RecordLog log;
+  private final LogFiles files;
   private final StoreTasks tasks;
   private final CacheAccess cache;
   private final CleaningPolicy policy;
@@ -50,6 +51,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache, Duration maxSegmentAge) {
     this.log = log;
+    this.files = log.getFiles();
     this.tasks = tasks;
     this.cache = cache;
     this.policy = new CleaningPolicy(log, tasks, maxSegmentAge);
@@ -81,7 +83,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     }
     double urgency = Math.max(policy.getUrgency(), MIN_URGENCY);
     boolean due = urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !isDiskBusy;
-    boolean ready = log.hasRoom() && (due || isUrgent());
+    boolean ready = files.hasRoom() && (due || isUrgent());
     if (ready) {
       stepNanos = tasks.getNanos();
     }
@@ -147,7 +149,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
   }
 
   private boolean hasSegmentBefore(long ordinal, Segment victim) {
-    return log.getSealedSegments().stream()
+    return files.getSealedSegments().stream()
         .filter(segment -> segment != victim && !segment.retired)
         .findFirst()
         .map(segment -> segment.ordinal < ordinal)
@@ -157,7 +159,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private void cleanNextSegment() {
     boolean hasRetired = false;
     boolean isOldest = true;
-    for (Segment segment : log.getSealedSegments()) {
+    for (Segment segment : files.getSealedSegments()) {
       if (isOldest) {
         segment.removalBytes = 0; // No earlier segment has a record that they must hide.
       }
@@ -165,12 +167,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
       isOldest &= segment.retired;
       hasRetired |= segment.retired;
     }
-    long idleNanos = tasks.getNanos() - log.getCommitNanos();
+    long idleNanos = tasks.getNanos() - files.getCommitNanos();
     if (hasRetired && idleNanos > MAX_COMMIT_DELAY_NANOS) {
-      log.commit(() -> {});
+      files.commit(() -> {});
     }
-    log.deleteSpareFiles(MAX_SPARE_NANOS);
-    log.applyActiveKey();
+    files.deleteSpareFiles(MAX_SPARE_NANOS);
+    files.applyActiveKey();
     List<Segment> candidates = listCandidates();
     updateUrgency(candidates);
     Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
@@ -193,7 +195,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
   }
 
   private List<Segment> listCandidates() {
-    return log.getSealedSegments().stream()
+    return files.getSealedSegments().stream()
         .filter(segment -> segment.durable && !segment.retired)
         .filter(segment -> segment.retryNanos == null || tasks.getNanos() - segment.retryNanos > 0)
         .toList();

@@ -70,7 +70,7 @@ final class CleaningPolicy {
     this.maxSegmentAge = maxSegmentAge;
     this.tasks = tasks;
     this.log = log;
-    this.segmentBytes = log.getSegmentBytes();
+    this.segmentBytes = log.getFiles().getSegmentBytes();
     budgetedGrowthBytes = log.getTotalDeltaGrowthBytes();
     budgetedOutdatedBytes = log.getTotalOutdatedBytes();
     oldSegmentNanos = tasks.getNanos();
@@ -183,7 +183,7 @@ final class CleaningPolicy {
   private boolean tryTakeOldSegment(Segment segment) {
     boolean due =
         (Math.abs(tasks.getWallMillis() - segment.createdMillis) > maxSegmentAge.toMillis()
-                || log.hasInactiveKey(segment))
+                || log.getFiles().hasInactiveKey(segment))
             && tasks.getNanos() - oldSegmentNanos > OLD_SEGMENT_INTERVAL_NANOS;
     if (due) {
       oldSegmentNanos = tasks.getNanos();

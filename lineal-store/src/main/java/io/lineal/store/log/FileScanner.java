@@ -34,7 +34,7 @@ public final class FileScanner {
 
   public void scan(
       FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
-    List<Segment> segments = log.getSealedSegments();
+    List<Segment> segments = log.getFiles().getSealedSegments();
     Segment segment =
         segments.stream()
             .filter(

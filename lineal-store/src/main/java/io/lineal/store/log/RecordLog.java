@@ -4,60 +4,35 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.SlotRange;
 import io.lineal.encryption.Keyring;
-import io.lineal.encryption.MasterKey;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreDirectory;
-import io.lineal.store.disk.StoreFile;
 import io.lineal.store.disk.StoreTasks;
-import io.lineal.store.disk.WriteQueue;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The durable records of one store, in the order in which they were written.
- *
- * <p>Only a {@link #commit} changes the durable state: it seals the open segment, syncs it, and
- * then writes a manifest that adds it and drops the retired segments. Whatever replaced the entries
- * of those is by then in a synced segment, so a crash returns the store to its last commit.
- */
+/** Appends and reads the records and deltas of one store. {@link LogFiles} makes them durable. */
 public final class RecordLog {
   public static final int FORMAT_VERSION = Manifest.FORMAT_VERSION;
   public static final int ENCRYPTED_FORMAT_VERSION = Manifest.ENCRYPTED_FORMAT_VERSION;
 
-  private static final long MAX_SUBMITTED_BYTES = 2 << 20;
-
-  private final StoreDirectory directory;
-  private final SlotRange slots;
   private final StoreTasks tasks;
-  private final WriteQueue writes;
-  private final ManifestFiles manifestFiles;
-  private final ManifestWriter manifestWriter;
-  private final Keyring keyring;
-  private final SegmentFiles segmentFiles;
+  private final LogFiles files;
   private final LogContents contents;
   private final SegmentTable segments;
   private final EntryCodec codec = new EntryCodec();
   private final SegmentWriter writer;
   private final KeyIndex index;
-  private final int segmentBytes;
-  private byte @Nullable [] metadata;
-  private List<Key> damagedDeltaKeys = List.of();
-  private long revision;
+  private final List<Key> damagedDeltaKeys;
   private long changeCount;
-  private long nextOrdinal;
-  private long commitNanos;
 
   /** Receives a stored record. */
   @FunctionalInterface
@@ -72,24 +47,12 @@ public final class RecordLog {
   }
 
   private RecordLog(
-      StoreDirectory directory,
-      SlotRange slots,
-      int segmentBytes,
-      PagePool pool,
-      StoreTasks tasks,
-      Executor writeThreads,
-      Keyring keyring) {
-    this.directory = directory;
-    this.slots = slots;
-    this.segmentBytes = segmentBytes;
+      LogFiles files, LogContents contents, StoreTasks tasks, List<Key> damagedDeltaKeys) {
+    this.files = files;
+    this.contents = contents;
     this.tasks = tasks;
-    writes = new WriteQueue(tasks, writeThreads);
-    manifestFiles = new ManifestFiles(directory);
-    manifestWriter = new ManifestWriter(manifestFiles, writes, keyring);
-    this.keyring = keyring;
-    segmentFiles = new SegmentFiles(directory, writes);
-    writer = new SegmentWriter(writes, codec, segmentBytes);
-    contents = new LogContents(pool, slots.getSlotCount());
+    this.damagedDeltaKeys = damagedDeltaKeys;
+    writer = files.getWriter();
     segments = contents.segments;
     index = contents.index;
   }
@@ -104,14 +67,14 @@ public final class RecordLog {
       Executor writeThreads,
       Keyring keyring)
       throws IOException {
-    RecordLog log =
-        new RecordLog(directory, slots, segmentBytes, pool, tasks, writeThreads, keyring);
+    LogContents contents = new LogContents(pool, slots.getSlotCount());
+    LogFiles files =
+        new LogFiles(directory, slots, segmentBytes, contents, tasks, writeThreads, keyring);
     try {
-      log.recover();
-      return log;
+      return new RecordLog(files, contents, tasks, files.recoverContents());
     } catch (IOException | RuntimeException e) {
-      log.contents.release();
-      log.closeFiles();
+      contents.release();
+      files.closeFiles();
       throw e;
     }
   }
@@ -125,35 +88,14 @@ public final class RecordLog {
     }
   }
 
-  private void recover() throws IOException {
-    LogRecovery recovery = new LogRecovery(directory);
-    Manifest manifest = recovery.readManifest(manifestFiles, slots, keyring);
-    for (Segment segment : manifest.segments()) {
-      segmentFiles.openExisting(segment);
-      segments.addSegment(segment);
-      segments.markSealed(segment);
-      segment.durable = true;
-      recovery.readEntries(segment, contents);
-      nextOrdinal = segment.ordinal + 1;
-    }
-    manifest.fieldNames().forEach(contents.fieldNames::addName);
-    damagedDeltaKeys = recovery.restoreDeltas(contents);
-    metadata = manifest.metadata();
-    revision = manifest.revision();
-    commitNanos = tasks.getNanos();
-    // A copy of the manifest may be torn or old. Both are current before any file changes.
-    writes.submitSync(manifestFiles::syncLatest);
-    writeManifest(() -> {});
-    for (String name : recovery.getUnlistedFiles()) {
-      writes.submit(() -> directory.deleteFile(name), () -> {});
-    }
-  }
-
   /** Starts the writes. The owner thread calls it once. */
   public void start() {
-    writer.shareBuffers(tasks.getShared(WriteBuffers.class, WriteBuffers::new));
-    writes.start();
+    files.startWrites();
     new DeltaRetries(contents, tasks, damagedDeltaKeys).scheduleRound();
+  }
+
+  public LogFiles getFiles() {
+    return files;
   }
 
   public KeyIndex getIndex() {
@@ -174,10 +116,6 @@ public final class RecordLog {
     return contents.expiries;
   }
 
-  public byte @Nullable [] getMetadata() {
-    return metadata;
-  }
-
   /** Returns the keys whose delta was damaged when the log was opened. */
   public List<Key> getDamagedDeltaKeys() {
     return damagedDeltaKeys;
@@ -188,20 +126,6 @@ public final class RecordLog {
     return entry.isWritten()
         ? segments.getSegment(entry.fileNumber()).getAddress(entry.offset())
         : Long.MAX_VALUE;
-  }
-
-  /** Returns false while appends should wait for the disk. */
-  public boolean hasRoom() {
-    return writer.getSubmittedBytes() < MAX_SUBMITTED_BYTES && !writer.isAboveSharedLimit();
-  }
-
-  /** Returns true if appends that could not wait have outrun the disk. */
-  public boolean isOverfull() {
-    return writer.getSubmittedBytes() > 2 * MAX_SUBMITTED_BYTES + EntryCodec.MAX_BYTES;
-  }
-
-  public boolean isStalled() {
-    return writes.isStalled() || tasks.isReadStalled();
   }
 
   /** Makes the first {@code length} of {@code record} the stored record of {@code key}. */
@@ -342,7 +266,7 @@ public final class RecordLog {
   public void removeKey(Key key) {
     IndexEntry entry = index.find(key);
     if (entry != null && entry.isWritten()) {
-      appendRemoval(key, nextOrdinal);
+      appendRemoval(key, files.getNextOrdinal());
     } else {
       index.remove(key);
     }
@@ -394,65 +318,15 @@ public final class RecordLog {
     return true;
   }
 
-  /** Makes every earlier append durable. */
-  public void commit(Runnable onDurable) {
-    Segment open = writer.getSegment();
-    if (open != null) {
-      writer.seal();
-      segments.markSealed(open);
-    }
-    commitNanos = tasks.getNanos();
-    List<Segment> retired = segments.removeRetired();
-    if (open == null && retired.isEmpty()) {
-      writes.submit(() -> {}, onDurable); // An earlier commit may still be in progress.
-      return;
-    }
-    writeManifest(
-        () -> {
-          if (open != null) {
-            open.durable = true;
-          }
-          retired.forEach(segment -> segmentFiles.releaseFile(segment, tasks.getNanos()));
-          onDurable.run();
-        });
-  }
-
-  /** Replaces the checkpoint metadata, without committing. */
-  public void saveMetadata(byte[] newMetadata, Runnable onDurable) {
-    metadata = newMetadata.clone();
-    writeManifest(onDurable);
-  }
-
   /** Returns the size of the live records, as they are stored. */
   public long getLiveBytes() {
     return segments.getRecordBytes();
   }
 
-  public long getDiskBytes() {
-    Segment open = writer.getSegment();
-    return segments.getSealedSegments().stream().mapToLong(Segment::getLength).sum()
-        + (open == null ? 0 : open.dataLength)
-        + segmentFiles.getSpareBytes();
-  }
-
-  /** Returns the size of the files, by the name of their master key. */
-  public Map<String, Long> getBytesByMasterKey() {
-    Map<String, Long> bytes = new TreeMap<>();
-    for (Segment segment : segmentFiles.getStoredSegments()) {
-      bytes.merge(
-          MasterKey.formatId(segment.getMasterKeyId()), (long) segment.getLength(), Long::sum);
-    }
-    for (long keyId : manifestWriter.listKeyIds()) {
-      bytes.merge(MasterKey.formatId(keyId), (long) StoreFile.BLOCK_BYTES, Long::sum);
-    }
-    return bytes;
-  }
-
   /** Frees the index, and closes the files in the background. The tasks must have stopped. */
   public CompletableFuture<?> close() {
-    writer.shareBuffers(new WriteBuffers());
     contents.release();
-    return writes.close(this::closeFiles);
+    return files.close();
   }
 
   /** Passes the intact, current entry at {@code offset}, with the key's delta applied. */
@@ -535,10 +409,6 @@ public final class RecordLog {
     return segments.getSegment(requireNonNull(index.find(key)).fileNumber());
   }
 
-  List<Segment> getSealedSegments() {
-    return segments.getSealedSegments();
-  }
-
   long getTotalOutdatedBytes() {
     return contents.totalOutdatedBytes;
   }
@@ -547,71 +417,13 @@ public final class RecordLog {
     return contents.deltas.getTotalGrowthBytes();
   }
 
-  int getSegmentBytes() {
-    return segmentBytes;
-  }
-
   /** Returns a number that grows with each appended entry and each added delta. */
   long getChangeCount() {
     return changeCount;
   }
 
-  long getCommitNanos() {
-    return commitNanos;
-  }
-
-  /** A spare file still has its old entries, so one that is not reused must be deleted. */
-  void deleteSpareFiles(long maxAgeNanos) {
-    segmentFiles.deleteSpares(tasks.getNanos() - maxAgeNanos);
-  }
-
-  boolean hasInactiveKey(Segment segment) {
-    return segment.getMasterKeyId() != keyring.getActiveKeyId();
-  }
-
-  /** Gives the active master key to the files that the cleaner does not rewrite. */
-  void applyActiveKey() {
-    Segment open = writer.getSegment();
-    if (open != null && hasInactiveKey(open)) {
-      commit(() -> {});
-    } else if (manifestWriter.isKeyOutdated(segments.getSealedSegments())) {
-      writeManifest(() -> {});
-    }
-    segmentFiles.deleteSparesOfOtherKeys(keyring.getActiveKeyId());
-  }
-
   private SegmentWriter.Buffer reserveRoom(int maxLength) {
     changeCount++;
-    Segment segment = writer.getSegment();
-    if (segment != null && (writer.isFull(segment, maxLength) || hasInactiveKey(segment))) {
-      commit(() -> {});
-      segment = null;
-    }
-    if (segment == null) {
-      int salt = ThreadLocalRandom.current().nextInt();
-      MasterKey masterKey = keyring.findActiveKey();
-      segmentFiles.deleteSparesOfOtherKeys(MasterKey.getIdOf(masterKey));
-      segment =
-          segmentFiles.createSegment(
-              nextOrdinal++, salt, tasks.getWallMillis(), writer.selectDataKey(masterKey));
-      segments.addSegment(segment);
-    }
-    return writer.reserveRoom(segment, maxLength);
-  }
-
-  private void closeFiles() {
-    manifestFiles.close();
-    segmentFiles.close();
-  }
-
-  private void writeManifest(Runnable onDurable) {
-    manifestWriter.submitManifest(
-        new Manifest(
-            ++revision,
-            slots,
-            segments.getSealedSegments(),
-            contents.fieldNames.getNames(),
-            metadata),
-        onDurable);
+    return files.reserveRoom(maxLength);
   }
 }

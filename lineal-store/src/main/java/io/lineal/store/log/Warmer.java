@@ -23,7 +23,7 @@ public final class Warmer implements SegmentWalk.Visitor {
   public void start() {
     if (!running) {
       remainingSegments.clear();
-      log.getSealedSegments().stream()
+      log.getFiles().getSealedSegments().stream()
           .filter(segment -> segment.durable)
           .forEach(remainingSegments::add);
       startNextSegment();
