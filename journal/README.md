@@ -80,6 +80,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Overlapping checkpoints](overlapping-checkpoints.md)
 - [Writing back deltas](delta-write-back.md)
 - [The store's CPU time and fixed costs](store-costs.md)
+- [Cleaning without bursts](smooth-cleaning.md)
 - [The cost of an update to a record that is not cached](uncached-apply.md)
 - [Write-back on a disk that slows down](disk-congestion.md)
 - [Failing over with more data than cache](warm-standbys.md)

@@ -57,7 +57,7 @@ The elevenfold row has equal memory, so it shows the gain of compression and sma
 **Chains** were my favourite on paper, at 225 and 680 bytes. Their links stay live until the record is rewritten, so the files reach their bound sooner, and the cleaner takes back most of the gain. The prototype had no
 recovery and no tuning of its own, and was not kept. Chains also need a new format, and a restart that combines several entries for a key.
 
-**The estimate by age** would write every cold record whole in a store whose victims are young. The one by live fraction gives the same bytes, and has no such case.
+**The estimate by age** would write every cold record whole in a store whose victims are young. The one by live fraction gives the same bytes, and has no such case. It caused bursts, and was [replaced by a rank](smooth-cleaning.md).
 
 **Choosing victims by their live bytes alone**, without counting a record that has a delta as dead, changed nothing in the cached case. Beyond memory the deltas overflowed, and up to 3.7% of the updates read their record.
 

@@ -14,7 +14,6 @@ import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.log.CacheAccess;
 import io.lineal.store.log.Cleaner;
 import io.lineal.store.log.FileScanner;
-import io.lineal.store.log.IndexEntry;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
 import io.lineal.store.memory.PagePool;
@@ -30,14 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
 final class CachedStore implements PartitionStore {
-  /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
-  private static final double OUTLINE_DELTA_FRACTION = 0.98;
-
-  /**
-   * Below this part of their memory, as in the replay after a restart, deltas are not compressed.
-   */
-  private static final double RAW_DELTA_FRACTION = 0.4;
-
   private static final double WARM_FRACTION = 0.9;
 
   private static final long LOAN_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
@@ -46,6 +37,7 @@ final class CachedStore implements PartitionStore {
   private final SlotRange slots;
   private final RecordCache cache;
   private final RecordUpdater updater;
+  private final UncachedUpdater uncachedUpdater;
   private final RecordLog log;
   private final StoreTasks tasks;
   private final Cleaner cleaner;
@@ -100,6 +92,7 @@ final class CachedStore implements PartitionStore {
     evictor = new Evictor(cache, writeBack, tasks, memory::isCacheAbove);
     updater = new RecordUpdater(cache, buffer, evictor);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
+    uncachedUpdater = new UncachedUpdater(cache, log, memory, loader, evictor);
     hitSampler = new HitSampler(cache);
     hotKeyLoader = new HotKeyLoader(cache, loader, tasks);
   }
@@ -225,39 +218,23 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public boolean peekUncached(Key key, int deltaLength, byte[] header) {
-    IndexEntry entry = log.getIndex().find(key);
-    if (entry == null
-        || (deltaLength > 0
-            && (memory.areDeltasAbove(1) || !log.canAddDelta(key, entry, deltaLength)))) {
-      return false;
-    }
-    entry.writeHeader(header);
-    return true;
+    return uncachedUpdater.peekHeader(key, deltaLength, header);
   }
 
   @Override
   public byte @Nullable [] findOutline(Key key, int deltaLength) {
-    // The index lags behind a cached placeholder, which the core treats as not cached.
-    IndexEntry entry = cache.find(key) == RecordCache.NONE ? log.getIndex().find(key) : null;
-    return entry == null || (deltaLength > 0 && memory.areDeltasAbove(OUTLINE_DELTA_FRACTION))
-        ? null
-        : log.createOutline(key, entry, deltaLength);
+    return uncachedUpdater.findOutline(key, deltaLength);
   }
 
   @Override
   public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
     checkKey(key);
-    if (isUnreadable(key)) {
-      cache.remove(cache.find(key));
-    }
-    log.addDelta(key, source, sourceOffset, length, memory.areDeltasAbove(RAW_DELTA_FRACTION));
-    evictor.scheduleIfNeeded();
+    uncachedUpdater.putDelta(key, source, sourceOffset, length);
   }
 
   @Override
   public boolean isUnreadable(Key key) {
-    IndexEntry entry = loader.isPlaceholder(key) ? log.getIndex().find(key) : null;
-    return entry != null && !entry.isPlaceholder();
+    return uncachedUpdater.isUnreadable(key);
   }
 
   @Override

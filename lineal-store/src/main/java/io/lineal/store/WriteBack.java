@@ -26,7 +26,7 @@ final class WriteBack {
   static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   /** Each delta repeats the earlier ones, so a whole record makes the next few cheaper. */
-  private static final double MAX_DELTA_FRACTION = 0.5;
+  private static final double MAX_DELTA_FRACTION = 0.7;
 
   /** A smaller saving is not worth the memory of a delta's location. */
   private static final int MIN_SAVED_BYTES = 256;

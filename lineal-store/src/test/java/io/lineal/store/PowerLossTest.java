@@ -169,7 +169,11 @@ final class PowerLossTest {
     directory.setChangeListener(this::verifyCrashImage);
     long cacheBytes = List.of(160 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
     SimulatedMachine machine = new SimulatedMachine(directory, pool, cacheBytes, random);
-    for (int operation = 0; operation < OPERATION_COUNT; operation++) {
+    int minDeltaCount = cacheBytes < 1 << 20 ? 20 : 0;
+    // About 3% of the seeds evict too little for minDeltaCount within OPERATION_COUNT.
+    for (int operation = 0;
+        operation < (deltaCount < minDeltaCount ? 3 : 1) * OPERATION_COUNT;
+        operation++) {
       if (hasReadErrors && operation % 50 == 0) {
         moveUnreadableSectors();
       }
@@ -187,7 +191,7 @@ final class PowerLossTest {
 
     assertThat(durablePosition).isPositive();
     assertThat(imageCount).isGreaterThan(100);
-    assertThat(deltaCount).isGreaterThanOrEqualTo(cacheBytes < 1 << 20 ? 20 : 0);
+    assertThat(deltaCount).isGreaterThanOrEqualTo(minDeltaCount);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,12 +76,29 @@ final class WriteBackTest {
   }
 
   @Test
-  void recordIsWrittenWholeOnceHalfOfItHasChanged() throws IOException {
+  void recordIsWrittenWholeOnceMostOfItHasChanged() throws IOException {
     putRecords(FIELD_COUNT);
 
     assertThat(measureCheckpoint(() -> createFields(6))).isLessThan(RECORD_BYTES / 2);
-    assertThat(measureCheckpoint(() -> createFields(12))).isGreaterThan(RECORD_BYTES);
+    assertThat(measureCheckpoint(() -> createFields(15))).isGreaterThan(RECORD_BYTES);
     assertThat(measureCheckpoint(() -> createFields(1))).isLessThan(RECORD_BYTES / 5);
+    restartAndVerify();
+  }
+
+  /** The segments of a bulk load empty at the same rate, and so become due together. */
+  @Test
+  void firstCleaningAfterABulkLoadIsNoBurst() throws IOException {
+    machine.close();
+    machine = new SimulatedMachine(directory, pool, CACHE_BYTES, 256 << 10, () -> 100_000);
+    int recordCount = 8 * RECORD_COUNT;
+    putRecords(0, recordCount, FIELD_COUNT);
+
+    long[] roundBytes =
+        LongStream.generate(() -> measureRandomUpdates(recordCount)).limit(36).toArray();
+
+    double steadyBytes = LongStream.of(roundBytes).skip(12).average().orElseThrow();
+    assertThat((double) LongStream.of(roundBytes).max().orElseThrow())
+        .isLessThan(1.5 * steadyBytes);
     restartAndVerify();
   }
 
@@ -196,6 +214,23 @@ final class WriteBackTest {
     changeRecords(changes);
     machine.blocking.flush();
     return (directory.writtenBytes - writtenBytes) / RECORD_COUNT;
+  }
+
+  /**
+   * Makes one update per record, to random ones, and returns the bytes written until the store is
+   * idle.
+   */
+  private long measureRandomUpdates(int recordCount) {
+    long writtenBytes = directory.writtenBytes;
+    for (int count = 0; count < recordCount; count++) {
+      changeRecord(
+          createKey(random.nextInt(recordCount)),
+          new FieldsBuilder()
+              .set(createName(2 * random.nextInt(FIELD_COUNT)), createValue(VALUE_BYTES)));
+    }
+    machine.store.flush(Duration.ofSeconds(20).toNanos(), () -> {});
+    machine.runFor(Duration.ofSeconds(25));
+    return directory.writtenBytes - writtenBytes;
   }
 
   private void changeRecords(Supplier<FieldsBuilder> changes) {

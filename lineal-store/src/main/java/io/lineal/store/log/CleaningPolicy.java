@@ -40,8 +40,14 @@ final class CleaningPolicy {
    */
   private static final int EMPTIEST_VICTIMS_PER_OLD_ONE = 3;
 
+  /**
+   * Lengthens the estimated lifetimes while no cleaning is due. More postpones rewrites until they
+   * come in a burst, and less wastes them (journal/smooth-cleaning.md).
+   */
+  private static final double HEADROOM_WEIGHT = 0.6;
+
   private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final double LAST_VICTIM_WEIGHT = 0.25;
+  private static final long RANK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int LIVE_BYTES_PER_SLACK_BYTE = 8;
   private static final int MIN_SLACK_BYTES = 1 << 20;
   private static final int MAX_SMALL_SEGMENT_COUNT = 32;
@@ -50,6 +56,8 @@ final class CleaningPolicy {
   private final RecordLog log;
   private final StoreTasks tasks;
   private final int segmentBytes;
+  private final Comparator<Segment> victimOrder =
+      Comparator.comparingDouble(this::computeCleaningCost);
 
   /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
   private final Duration maxSegmentAge;
@@ -63,7 +71,11 @@ final class CleaningPolicy {
   private long dueBytes;
   private double deltaUsage;
   private double urgency;
-  private double victimLiveFraction;
+
+  /** The dead entries that may be added before cleaning starts, over the live ones. */
+  private double headroomFraction = TARGET_SPACE_FACTOR - 1;
+
+  private long rankNanos;
   private boolean behind;
 
   CleaningPolicy(RecordLog log, StoreTasks tasks, Duration maxSegmentAge) {
@@ -74,6 +86,7 @@ final class CleaningPolicy {
     budgetedGrowthBytes = log.getTotalDeltaGrowthBytes();
     budgetedOutdatedBytes = log.getTotalOutdatedBytes();
     oldSegmentNanos = tasks.getNanos();
+    rankNanos = tasks.getNanos();
   }
 
   /** Returns true if the last selection found more dead entries than the limit on space allows. */
@@ -86,9 +99,13 @@ final class CleaningPolicy {
     return urgency;
   }
 
-  /** Returns 1 for a segment that is all live, and 0 for one that is as empty as recent victims. */
+  /**
+   * Returns about 0 for the next victim, and at least 1 for the last. It uses the segment's rank
+   * instead of its live fraction, which all segments of a bulk load have in common: all their
+   * changed records would be written whole at the same time.
+   */
   double estimateRemainingLifetime(Segment segment) {
-    return 1 - (1 - getLiveFraction(segment)) / Math.max(1 - victimLiveFraction, 0.01);
+    return segment.cleaningRank + HEADROOM_WEIGHT * headroomFraction;
   }
 
   /**
@@ -118,21 +135,32 @@ final class CleaningPolicy {
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
     }
-    dueBytes =
-        Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
+    long excessBytes = deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes);
+    headroomFraction = Math.max(getSlackBytes(liveBytes) - excessBytes, 0) / (liveBytes + 1.0);
+    dueBytes = Math.max(excessBytes, mergeBudgetBytes);
     urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2 * getSlackBytes(liveBytes));
     if (deltaUsage > URGENT_DELTA_USAGE && mergeBudgetBytes > 0) {
       urgency++;
+    }
+    if (tasks.getNanos() - rankNanos >= RANK_INTERVAL_NANOS) {
+      rankNanos = tasks.getNanos();
+      rankSegments(candidates, liveBytes);
+    }
+  }
+
+  private void rankSegments(List<Segment> candidates, long liveBytes) {
+    double targetBytes = TARGET_SPACE_FACTOR * liveBytes + 1;
+    long precedingBytes = 0;
+    for (Segment segment : candidates.stream().sorted(victimOrder).toList()) {
+      segment.cleaningRank = (precedingBytes + segment.dataLength / 2.0) / targetBytes;
+      precedingBytes += segment.dataLength;
     }
   }
 
   /** Selects among the {@code candidates} of the last {@link #updateUrgency}, oldest first. */
   @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4 * getSlackBytes(liveBytes);
-    Segment emptiest =
-        candidates.stream()
-            .min(Comparator.comparingDouble(CleaningPolicy::getUnchangedFraction))
-            .orElse(null);
+    Segment emptiest = candidates.stream().min(victimOrder).orElse(null);
     if (emptiest == null || dueBytes <= getSlackBytes(liveBytes)) {
       markSmallSegments(candidates);
       return selectMarkedOrOld(candidates);
@@ -145,7 +173,6 @@ final class CleaningPolicy {
       return old;
     }
     emptiestVictimCount++;
-    victimLiveFraction += LAST_VICTIM_WEIGHT * (getLiveFraction(emptiest) - victimLiveFraction);
     mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
     return emptiest;
   }
@@ -191,12 +218,11 @@ final class CleaningPolicy {
     return due;
   }
 
-  private static double getLiveFraction(Segment segment) {
-    return (double) segment.getLiveBytes() / segment.dataLength;
-  }
-
-  /** A record with a delta must be written again anyway, so it costs no more than a dead one. */
-  private static double getUnchangedFraction(Segment segment) {
-    return (double) (segment.getLiveBytes() - segment.outdatedBytes) / segment.dataLength;
+  /**
+   * Returns the part of the segment that would be written again. As the deltas near their limit, a
+   * record with a delta must be written again anyway, and so costs no more than a dead one.
+   */
+  private double computeCleaningCost(Segment segment) {
+    return (segment.getLiveBytes() - deltaUsage * segment.outdatedBytes) / segment.dataLength;
   }
 }

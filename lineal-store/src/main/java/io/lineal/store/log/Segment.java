@@ -45,6 +45,9 @@ public final class Segment {
   /** The part of {@link #recordBytes} that is records with a delta. */
   int outdatedBytes;
 
+  /** About the part of the store's files that the cleaner would select before this one. */
+  double cleaningRank = 1;
+
   /** The length of the removals that have not been carried over to a later segment. */
   int removalBytes;
 
