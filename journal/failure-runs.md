@@ -1,6 +1,6 @@
-# Failures, measured with releases before 0.3.0
+# The runs behind the figures for failures
 
-[The manual](../docs/failures.md#figures) has the figures of 0.3.0, and [the run in the target's shape](target-shape.md#the-cut) its catch-up at the full size. This file has those of earlier releases. All are runs of
+[The manual](../docs/failures.md#figures) has the figures of 0.3.0, and [the run in the target's shape](target-shape.md#the-cut) its catch-up at the full size. Apart from its last section, this file has those of earlier releases. All are runs of
 `lineal bench --fault`. Those of "A node with 16 million records" and the counts of disk reads used the log-structured store. The others
 were made before the release of 0.1.0, with RocksDB, BookKeeper and imports by reference.
 
@@ -140,3 +140,12 @@ weight, `--records 400000 --rate 30000 --warmup 40`. Figures in bold miss their 
 | Bound | | 0 | 10 | 20 | 40 | |
 
 The journal has [the earlier runs](placement.md) and [the warm-up's gain](warm-up.md).
+
+## Write gaps of 0.3.0
+
+The manual's table is of `15bb911c`: seven runs in a row on one cluster, at load averages of 92 to 276 on 32 cores. The rate was low because the machine was shared. With two sites and a tenth of the rate, it cannot be compared with the table above.
+
+- A killed storage node was ready 7.9 and 9.3 s after its restart. An earlier trial of `kill-storage` had a gap of 460 ms.
+- The last 10 s window that missed a limit ended up to 69 s after a failure. No run without a fault was made, so the machine's load cannot be told from the fault there.
+- The cut had 2,069 refusals as unreachable, 3 as late, and 13 unknown outcomes.
+- Trials with `--duration 18` ended before the killed node was ready, and gave no figure.
