@@ -20,6 +20,11 @@ final class FillPacer {
   private static final double FILL_SHARE_OF_SEGMENT_TIME = 0.75;
   private static final int SLOW_DISK_PAUSE_FACTOR = 3;
 
+  private static final long MIN_IDLE_NANOS = MILLISECONDS.toNanos(10_000);
+  private static final long MAX_IDLE_NANOS = MILLISECONDS.toNanos(600_000);
+  private static final int SEGMENT_TIMES_PER_IDLE_TIME = 3;
+
+  private long idleTimeoutNanos = MIN_IDLE_NANOS;
   private boolean hasSegmentStart;
   private long segmentStartNanos;
   private boolean isJournalBusy;
@@ -30,12 +35,25 @@ final class FillPacer {
   synchronized void recordSegmentStart(long nowNanos) {
     if (hasSegmentStart) {
       isJournalBusy = nowNanos - segmentStartNanos < MAX_UNFILLED_SEGMENT_NANOS;
+      idleTimeoutNanos =
+          Math.clamp(
+              SEGMENT_TIMES_PER_IDLE_TIME * (nowNanos - segmentStartNanos),
+              MIN_IDLE_NANOS,
+              MAX_IDLE_NANOS);
       double fillNanos = FILL_SHARE_OF_SEGMENT_TIME * (nowNanos - segmentStartNanos);
       chunkIntervalNanos =
           Math.min((long) (fillNanos * CHUNK_BYTES / SEGMENT_BYTES), MAX_CHUNK_INTERVAL_NANOS);
     }
     hasSegmentStart = true;
     segmentStartNanos = nowNanos;
+  }
+
+  /**
+   * Returns true if the journal's next segment is long overdue, so that surplus spares may be
+   * deleted. Under a steady load, each deleted one would have to be replaced and filled again.
+   */
+  synchronized boolean isJournalIdle(long nowNanos) {
+    return !hasSegmentStart || nowNanos - segmentStartNanos > idleTimeoutNanos;
   }
 
   /** Returns true if the journal writes so fast that a spare should be allocated without a fill. */

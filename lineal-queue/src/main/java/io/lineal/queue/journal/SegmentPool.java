@@ -42,19 +42,12 @@ final class SegmentPool implements Closeable {
   /** Stays free for ZooKeeper, without whose writes no log can be trimmed. */
   private static final int RESERVED_BYTES = 16 << 20;
 
-  /**
-   * Surplus spares are deleted only when no spare was needed for this long. Under load they would
-   * be needed again before the next trim, and deleting a file delays other fsyncs on the disk.
-   */
-  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final Path directory;
   private final JournalSegment.ReadChannelOpener opener;
   private final Map<Integer, JournalSegment> segments = new ConcurrentHashMap<>();
   private final BlockingQueue<JournalSegment> spares = new LinkedBlockingQueue<>();
   private final ByteBuffer zeros = DirectIo.allocateBuffer(MAX_CHUNK_BYTES);
   private final FillPacer pacer = new FillPacer();
-  private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile long capacityBytes = Long.MAX_VALUE;
   private volatile boolean diskFull;
   private volatile boolean lastTakeFailed;
@@ -121,8 +114,7 @@ final class SegmentPool implements Closeable {
 
   /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
   @Nullable JournalSegment takeSpare() throws InterruptedException {
-    lastTakeNanos = System.nanoTime();
-    pacer.recordSegmentStart(lastTakeNanos);
+    pacer.recordSegmentStart(System.nanoTime());
     JournalSegment spare = spares.poll();
     while (spare == null && !diskFull) {
       spare = spares.poll(POLL_NANOS, TimeUnit.NANOSECONDS);
@@ -204,7 +196,7 @@ final class SegmentPool implements Closeable {
     if (expired != null && spares.remove(expired)) {
       delete(expired);
     }
-    if (spares.size() > MIN_SPARE_COUNT && System.nanoTime() - lastTakeNanos > IDLE_NANOS) {
+    if (spares.size() > MIN_SPARE_COUNT && pacer.isJournalIdle(System.nanoTime())) {
       JournalSegment surplus = spares.poll();
       if (surplus != null) {
         delete(surplus);

@@ -35,6 +35,20 @@ final class FillPacerTest {
   }
 
   @Test
+  void journalWithASteadyLowRateIsNotIdle() {
+    pacer.recordSegmentStart(0);
+    pacer.recordSegmentStart(SECONDS.toNanos(15));
+
+    assertThat(pacer.isJournalIdle(SECONDS.toNanos(15 + 20))).isFalse();
+    assertThat(pacer.isJournalIdle(SECONDS.toNanos(15 + 46))).isTrue();
+
+    pacer.recordSegmentStart(SECONDS.toNanos(16));
+
+    assertThat(pacer.isJournalIdle(SECONDS.toNanos(16 + 9))).isFalse();
+    assertThat(pacer.isJournalIdle(SECONDS.toNanos(16 + 11))).isTrue();
+  }
+
+  @Test
   void takesAQuarterOfASlowDisk() {
     long writeNanos = MILLISECONDS.toNanos(100);
 
