@@ -105,7 +105,12 @@ In a profile of that workload at 30,000 operations/s on a busy machine, the ciph
 What stands in the way is the JDK's fixed cost for each call: it builds its GHASH state again, and compares the key twice. Two options remain, neither built:
 
 - A nonce that is stored in the entry would let the cleaner move an unchanged record without either call. That is about a quarter of the cipher's time, for 8 more bytes an entry. An entry would no longer be bound to its location, and no rotation could use it.
+  It was examined again, and rejected. No nonce would repeat, but whoever can write a file could put a record's older entry in place of its current one, and a cache miss would accept it.
+  By the profile it saves about one point of the 5.7. The cleaner already copies such a record without decompressing it.
 - Lengths that are multiples of 256 took 0.6 to 0.7 µs, against 0.9 for 1,200 bytes. Padding to them would cost about a tenth of the disk.
+
+[Merges that leave unchanged records in place](smooth-cleaning.md#what-stands-in-the-way) move 41 to 59% fewer of them, which by the profile is half a point. That prototype was not kept either.
+JDK 25's source shows no copy to avoid: it decrypts in place.
 
 `peak.toml` met the goal, also in one pair: 32.44 and 33.83 µs per operation (+4.3%), or 30,828 and 29,560 operations/s per core. That was 6316befc on the same kind of machine, with five sites, 4 partitions,
 a million records and 400,000 operations/s, for 60 s after 50 s of warm-up.

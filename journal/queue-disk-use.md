@@ -83,6 +83,20 @@ The runs differ in how long their logs grew, so the first two rows do not show a
 **Wrong guess: padding, hints and inodes.** I expected them to be a large part of the excess. Without the zeros nothing measurable is left above the entries: padding is 2 KiB per sync, or about 0.1 KB per write.
 The progress file reaches the disk once in 30 s. Only an ext4 without a journal writes the inode in each `fdatasync`, and those bytes are not in a process's count. A smaller pool was not tried, because the files are the retained log.
 
+## Zeros in the steady state
+
+A spare beyond two was deleted once no segment had been needed for 10 s. A journal that writes less than 3.2 MB/s needs one more rarely than that. So it deleted every trimmed segment, and filled a new one with zeros, for as long as it ran.
+
+One site with one queue node and the default retention took 8,000 writes/s of 2 KB records for 570 s. These are the queue node's writes after its log had stopped growing, in one run each:
+
+| A journal is idle after | MB/s | Segment files |
+| --- | --- | --- |
+| 10 s | 4.9 | 21 to 22 |
+| 60 s | 2.4 | 22 |
+| **Three times its last segment's time, within 10 s to 10 minutes** | **2.4** | 22 |
+
+A fixed 60 s would still double the writes below 0.5 MB/s, and would free the disk later after a burst. The main job's journals are faster than 3.2 MB/s, so they gain nothing.
+
 ## What is left
 
 A node spends 230 to 360 us of CPU per entry at this load; it was not profiled. Each append wakes the

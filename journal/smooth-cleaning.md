@@ -49,6 +49,16 @@ Ignoring deltas in the sixfold case made 8% of the first round's updates read th
 
 The sixfold case is unchanged. With uniform updates, as in `WriteBackTest.firstCleaningAfterABulkLoadIsNoBurst`, every sixth checkpoint wrote 3.5 times the mean before; the worst now writes 1.25 times.
 
+On a separate 32-core machine, five sites ran `peak.toml` at 700,000/s for 145 s, with 700,000 records and 1 GiB of retention, so that cleaning starts after about 100 s. This is one pair, and both runs were disturbed:
+
+| | Stolen | The stores' MB/s in each 10 s around that start | Disk bytes per write | Failed requests |
+| --- | --- | --- | --- | --- |
+| Before | 11% | 101, 108, 173, **288**, 156, 144, 114 | 6,553 | 12,515 |
+| Now | 2.4% | 114, 100, 144, **170**, 150, 152, 153 | 6,501 | 3,739 |
+
+Both had disk stalls of 70 to 90 ms before that start, so this does not show that the bursts caused the stalls. Discards of 20 to 50 MB/s remain, from reused files that a checkpoint truncates and from surplus spares.
+A flush could end when its segment is full, which would avoid the former. That was not built.
+
 **My wrong guess** was that the burst was waste. It was mostly postponed work: the stores' 251 bytes before it were below their steady state, and removing it saves only 2 to 3%.
 
 ## What stands in the way

@@ -26,4 +26,6 @@ Sites whose logs are all full must import from each other to trim. So a pause en
 
 **Limits.** A new leader counts its predecessor's imports. Live traffic alone can still fill a log whose export lasts long enough. Disks that hold less than `queue.max_size` still fill, because their reserve is for imports. The run on separate machines was not repeated.
 
-**Tests.** `ReturningSiteScenarioTest`. Before the fix, `importsDoNotCountTowardsTheBacklogLimit` and `catchUpPausesBeforeTheLogIsFull` got `QUEUE_FULL`. In the latter the log now peaks at 95% of its limit.
+**Tests.** `ReturningSiteScenarioTest`. Before the fix, `importsDoNotCountTowardsTheBacklogLimit` and `catchUpPausesBeforeTheLogIsFull` got `QUEUE_FULL`. In the latter the log now peaks at 95% of its limit. Without the pause's timeout, `sitesWithFullLogsDoNotWaitForEachOther` fails.
+
+Three sites of real processes did not reproduce it, with a cut of 85 s at 4,000 writes/s, 220 MiB of log and a slow link from the returning site. With and without the fix, the log peaked at 96% and the catch-up took 45 s.
