@@ -12,7 +12,7 @@ so the salvage started after 10 s, and 10 of 10 users were gone.
 A leader now reports its site as settled only if no current standby lacks fewer imports than it does (`Standbys.isLeaderBestSource`). The rebuild waits, and names that site, until the standby can lead.
 My first version compared every standby, and stalled a salvage for good: one that waits for a copy reports that it lacks nothing.
 
-The test is `SalvageScenarioTest.rebuildWaitsForAnImpairedStandbyThatHasTheImports`.
+The test is `ForcedRecoveryScenarioTest.rebuildWaitsForAnImpairedStandbyThatHasTheImports`.
 
 ## Fixed: a crash of all survivors, with the loss of the origin
 

@@ -14,7 +14,7 @@ Known from [the entry on security](../security.md).
 | HTTP | From its first request with a valid credential. 64 others are kept, or concurrent probes would close each other | `HttpIdentityTest` |
 | Native | From its valid Hello. Handshakes no longer count towards the clients' share | `NativeConnectionLimitTest` |
 | Repair | From the end of its TLS handshake | `SecuredPortsTest.slowHandshakesDoNotExcludeANodeFromTheRepairPort` |
-| Bookie | It has no limit on connections, but now one of 256 handshakes | `SecuredPortsTest.bookieClosesItsOldestHandshakeBeyondTheLimit` |
+| Bookie | It has no limit on connections, but now one of 256 handshakes | `SecuredPortsTest.ledgerPortClosesItsOldestHandshakeBeyondTheLimit` |
 
 A flood that is fast enough still closes a client during its handshake. ZooKeeper accepts the connections of its own three ports, which have no limit but that of the file descriptors.
 Its one setting, `maxClientCnxns`, was left off: it covers only the client port, and refuses the newest connection, so a stranger who shares a node's address would exclude that node with fewer sockets than now.

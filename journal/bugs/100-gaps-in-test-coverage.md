@@ -20,7 +20,7 @@ Each now fails a script of its own, so none was harmless. Writing those scripts 
 | Rule | Planted bug | Script | How it fails |
 | --- | --- | --- | --- |
 | K9 | The successor orders a write while it logs the rejoin | `RejoinScenarioTest` | It commits a write to a record that is no longer its own |
-| K4 | A lost move makes its target the master during a second fence | `TakeoverScenarioTest.moveThatAnEarlierTakeoverLost…` | Version 5 follows version 1,500,000,004 |
+| K4 | A lost move makes its target the master during a second fence | `AfterTakeoverScenarioTest.moveThatAnEarlierTakeoverLost…` | Version 5 follows version 1,500,000,004 |
 | G3 | A site masters a released tombstone | `PurgeOldDiskScenarioTest.formerMaster…` | A stale `LATEST` read |
 | G3 | A drain ignores the release | `PurgeReleaseScenarioTest.drainEnds…` | The site logs the end of its drain too early |
 | G5 | A removal does not wait for the checkpoint | `PurgeReleaseScenarioTest.replicaThatReplays…` | A version gap in the replay |

@@ -8,4 +8,4 @@ Found by a model tester of histories. A site's two nodes started an hour apart, 
 
 **Fix.** On an unconfirmed clock the limit advances by the uptime. [Bug 47](047-start-with-wrong-clocks.md) needed the same change, and has its cost. The tester's case passes on real processes.
 
-**Test.** `ExpiryScenarioTest.entriesAgeAtTheRealRateOnAnUnconfirmedClock`.
+**Test.** `ExpiryScenarioTest.entriesAgeAtTheRealRateOnAnUntrustedClock`.
