@@ -83,39 +83,22 @@ record Configuration(
   }
 
   Configuration withTombstoneRetention(Duration retention) {
-    return new Configuration(
-        replicaCounts,
-        importsByValue,
-        suspicionTimeout,
-        historyBytes,
-        memoryBytes,
-        retentionBytes,
-        maxLogBytes,
-        rates,
-        copyBytesPerSecond,
-        retention,
-        initialFormatLevel);
+    return copyWith(importsByValue, retention, initialFormatLevel);
   }
 
   Configuration withImportsByReference() {
-    return new Configuration(
-        replicaCounts,
-        /* importsByValue= */ false,
-        suspicionTimeout,
-        historyBytes,
-        memoryBytes,
-        retentionBytes,
-        maxLogBytes,
-        rates,
-        copyBytesPerSecond,
-        tombstoneRetention,
-        initialFormatLevel);
+    return copyWith(/* newImportsByValue= */ false, tombstoneRetention, initialFormatLevel);
   }
 
   Configuration withInitialFormatLevel(FormatLevel level) {
+    return copyWith(importsByValue, tombstoneRetention, level);
+  }
+
+  private Configuration copyWith(
+      boolean newImportsByValue, Duration newTombstoneRetention, FormatLevel newLevel) {
     return new Configuration(
         replicaCounts,
-        importsByValue,
+        newImportsByValue,
         suspicionTimeout,
         historyBytes,
         memoryBytes,
@@ -123,8 +106,8 @@ record Configuration(
         maxLogBytes,
         rates,
         copyBytesPerSecond,
-        tombstoneRetention,
-        level);
+        newTombstoneRetention,
+        newLevel);
   }
 
   static Configuration draw(Environment environment) {

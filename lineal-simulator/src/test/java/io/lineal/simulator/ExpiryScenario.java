@@ -3,12 +3,10 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
-import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,19 +55,9 @@ abstract class ExpiryScenario extends ScriptedScenario {
   }
 
   void insertExpiring(Key key, int ttlSeconds) {
-    WriteRequest request =
-        new WriteRequest(
-            0,
-            key,
-            environment.loop.getNanos() + TIMEOUT,
-            environment.random.nextLong(),
-            Operation.REPLACE,
-            encodeField("user"),
-            WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1,
-            WriteRequest.AUTOMATIC_MASTER,
-            ExpiryChange.after(Duration.ofSeconds(ttlSeconds)));
-    awaitVersion(client.write(0, cluster.timelines.registerWrite(request)));
+    Write write =
+        createExpiringWrite(key, Operation.REPLACE, "user", Duration.ofSeconds(ttlSeconds));
+    awaitVersion(client.write(0, write));
   }
 
   Reply readAt(Node node, ReadLevel level) {

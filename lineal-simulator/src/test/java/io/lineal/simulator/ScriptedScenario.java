@@ -132,10 +132,14 @@ abstract class ScriptedScenario {
 
   /** Returns a write of one field to {@link #KEY}, which then expires after {@code timeToLive}. */
   Write createExpiringWrite(Operation operation, String fieldName, Duration timeToLive) {
+    return createExpiringWrite(KEY, operation, fieldName, timeToLive);
+  }
+
+  Write createExpiringWrite(Key key, Operation operation, String fieldName, Duration timeToLive) {
     WriteRequest request =
         new WriteRequest(
             0,
-            KEY,
+            key,
             environment.loop.getNanos() + TIMEOUT,
             environment.random.nextLong(),
             operation,

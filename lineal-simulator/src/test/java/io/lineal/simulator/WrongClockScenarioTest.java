@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.partition.ExpiryClock;
-import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.IdempotencyStamp;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -147,19 +146,8 @@ class WrongClockScenarioTest extends ScriptedScenario {
   }
 
   private void writeExpiring(Node leader) {
-    WriteRequest request =
-        new WriteRequest(
-            0,
-            KEY,
-            environment.loop.getNanos() + TIMEOUT,
-            environment.random.nextLong(),
-            Operation.REPLACE,
-            encodeField("user"),
-            WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1,
-            WriteRequest.AUTOMATIC_MASTER,
-            ExpiryChange.after(Duration.ofMinutes(1)));
-    cluster.replyChecker.submitWrite(leader, cluster.timelines.registerWrite(request), _ -> {});
+    Write write = createExpiringWrite(Operation.REPLACE, "user", Duration.ofMinutes(1));
+    cluster.replyChecker.submitWrite(leader, write, _ -> {});
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import static io.lineal.cli.CommandResult.runAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -291,11 +292,6 @@ final class AliasClusterTest {
     WriteRequest delete =
         Write.delete().toRequest(0, Aliases.createEntryKey(alias), deadlineNanos, alias.hashCode());
     client.getAdmin().relayWriteAsync(delete, Limits.MAX_TIMEOUT).join();
-  }
-
-  private static CommandResult runAt(LocalCluster target, Object... arguments) {
-    Stream<Object> options = Stream.of("--directory", target.getDirectory(), "--timeout", "10s");
-    return CommandResult.runCommand(Stream.concat(Stream.of(arguments), options).toArray());
   }
 
   @Test

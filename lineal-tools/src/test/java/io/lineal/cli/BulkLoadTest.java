@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import static io.lineal.cli.CommandResult.runAt;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -97,13 +98,5 @@ final class BulkLoadTest {
         Stream.of(Stream.of("key,name,master_site,lineal_expires_at"), rows, Stream.of(lastRows))
             .flatMap(lines -> lines)
             .toList());
-  }
-
-  private static CommandResult runAt(LocalCluster cluster, Object... arguments) {
-    return CommandResult.runCommand(
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--directory", cluster.getDirectory(), "--timeout", "10s"))
-            .toArray());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,6 +14,12 @@ import java.util.stream.Stream;
 record CommandResult(int exitCode, String output, String errors) {
   static CommandResult runCommand(Object... arguments) {
     return runWithErrorWriter(new StringWriter(), arguments);
+  }
+
+  /** Runs a command against {@code cluster}, with a timeout that suffices on a busy machine. */
+  static CommandResult runAt(LocalCluster cluster, Object... arguments) {
+    Stream<Object> options = Stream.of("--directory", cluster.getDirectory(), "--timeout", "10s");
+    return runCommand(Stream.concat(Stream.of(arguments), options).toArray());
   }
 
   static CommandResult runWithErrorWriter(StringWriter errors, Object... arguments) {

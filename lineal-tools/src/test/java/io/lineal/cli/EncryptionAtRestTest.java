@@ -5,17 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.encryption.MasterKeys;
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -144,26 +142,15 @@ final class EncryptionAtRestTest {
 
   private static List<Path> listFiles(Path root) throws IOException {
     List<Path> files = new ArrayList<>();
-    Files.walkFileTree(
-        root,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            if (attributes.isRegularFile()) {
-              files.add(file);
-            }
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException failure)
-              throws IOException {
-            if (failure instanceof NoSuchFileException) {
-              return FileVisitResult.CONTINUE;
-            }
-            throw failure;
-          }
-        });
+    var _ =
+        FileTrees.sumFiles(
+            root,
+            (file, attributes) -> {
+              if (attributes.isRegularFile()) {
+                files.add(file);
+              }
+              return 0;
+            });
     return files;
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import static io.lineal.cli.CommandResult.runAt;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -219,10 +220,5 @@ final class ExpiryClusterTest {
 
   private static LinealClient connectClient(LocalCluster target, int site) throws IOException {
     return SiteClients.connectClient(target.getConfig().getSite(site));
-  }
-
-  private static CommandResult runAt(LocalCluster target, Object... arguments) {
-    Stream<Object> options = Stream.of("--directory", target.getDirectory(), "--timeout", "10s");
-    return CommandResult.runCommand(Stream.concat(Stream.of(arguments), options).toArray());
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import static io.lineal.cli.CommandResult.runAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -181,13 +181,5 @@ final class MigrationTest {
 
   private static LinealClient connectClient(LocalCluster cluster) throws IOException {
     return SiteClients.connectClient(cluster.getConfig().sites().getFirst());
-  }
-
-  private static CommandResult runAt(LocalCluster cluster, Object... arguments) {
-    return CommandResult.runCommand(
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--directory", cluster.getDirectory(), "--timeout", "10s"))
-            .toArray());
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import static io.lineal.cli.CommandResult.runAt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -371,13 +372,5 @@ final class RestoreFaultTest {
 
   private static LinealClient connectClient(LocalCluster cluster, int site) {
     return SiteClients.connectClient(cluster.getConfig().sites().get(site));
-  }
-
-  private static CommandResult runAt(LocalCluster cluster, Object... arguments) {
-    return CommandResult.runCommand(
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--directory", cluster.getDirectory(), "--timeout", "10s"))
-            .toArray());
   }
 }
