@@ -182,5 +182,6 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [An independent check of 0.3.0](independent-check.md)
 - [A second independent check of 0.3.0](second-independent-check.md)
 - [A third independent check of 0.3.0](third-independent-check.md)
+- [A fourth independent check of 0.3.0](fourth-independent-check.md)
 - [An independent check of rights, the audit log and encryption](security-check.md)
 - [Conflicting promises](conflicting-promises.md)
