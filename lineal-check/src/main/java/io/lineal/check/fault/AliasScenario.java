@@ -73,7 +73,7 @@ record AliasScenario(CheckContext context) {
     scenario.checkEnd(after);
   }
 
-  private void checkEnd(AliasTraffic traffic) throws IOException, InterruptedException {
+  void checkEnd(AliasTraffic traffic) throws IOException, InterruptedException {
     checkWinners(traffic);
     verifyAliases(false).forEach(lost -> addViolation("verify reports " + lost));
     checkListsAreUnique();

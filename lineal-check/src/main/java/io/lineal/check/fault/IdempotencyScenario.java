@@ -45,7 +45,7 @@ final class IdempotencyScenario {
   private volatile boolean hasEnded;
   private volatile long lossMillis;
 
-  private IdempotencyScenario(CheckContext context, int siteCount) {
+  IdempotencyScenario(CheckContext context, int siteCount) {
     this.context = context;
     this.sender = new KeyedSender(context.endpoints, siteCount);
     this.keys = IntStream.range(0, COUNTER_COUNT).mapToObj(index -> "keyed-" + index).toList();
@@ -81,7 +81,12 @@ final class IdempotencyScenario {
         });
   }
 
-  private void runTrafficDuring(Concurrently.Step faults) throws IOException, InterruptedException {
+  /** Returns true if a write has been applied, or has failed its condition. */
+  boolean hasAnyResult() {
+    return List.copyOf(calls).stream().anyMatch(call -> call.findResult() != null);
+  }
+
+  void runTrafficDuring(Concurrently.Step faults) throws IOException, InterruptedException {
     List<Concurrently.Step> steps = new ArrayList<>();
     for (int index = 0; index < WRITER_COUNT; index++) {
       RandomGenerator random = new SplittableRandom(context.random.nextLong());

@@ -7,6 +7,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.status.EncryptionStatus;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -67,6 +68,14 @@ public final class StatusMonitor implements AutoCloseable {
         .flatMap(status -> status.getValue().streamReplicas())
         .filter(ReplicaStatus::leader)
         .toList();
+  }
+
+  /** Counts the nodes that have answered their last poll, and that encrypt new data. */
+  long countEncryptingNodes() {
+    return currentStatuses.values().stream()
+        .map(NodeStatus::encryption)
+        .filter(status -> status != null && !status.activeKey().equals(EncryptionStatus.NO_KEY))
+        .count();
   }
 
   /** Returns a copy to {@code site} that has begun and is less than half complete. */

@@ -10,6 +10,7 @@ import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.FormatLevel;
+import io.lineal.security.SecurityDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,9 +72,36 @@ final class UpgradeScenarios {
         round.shuffleNodes().stream()
             .filter(node -> !round.builds.isUpgraded(node.name()))
             .toList());
-    round.interruptFinalize();
-    context.waitUntilReady();
-    NodeScenarios.killCluster(context);
+    round.finalizeDuringNewRequests();
+  }
+
+  /**
+   * Idempotency keys, aliases and a secured cluster's master key need the current level, which the
+   * nodes reach at different times.
+   */
+  private void finalizeDuringNewRequests() throws IOException, InterruptedException {
+    AliasTraffic aliasTraffic = new AliasTraffic(context, "upgrade");
+    IdempotencyScenario keyedTraffic = new IdempotencyScenario(context, /* siteCount= */ 1);
+    Concurrently.Step faults =
+        () -> {
+          if (keyedTraffic.hasAnyResult()
+              || aliasTraffic.counts.containsKey("alias_races_won")
+              || context.monitor.countEncryptingNodes() > 0) {
+            throw new IOException(
+                "an idempotency key, an alias or a master key was used at the previous level");
+          }
+          interruptFinalize();
+          context.waitUntilReady();
+          NodeScenarios.killCluster(context);
+          context.waitUntilReady();
+        };
+    aliasTraffic.runDuring(() -> keyedTraffic.runTrafficDuring(faults));
+    new AliasScenario(context).checkEnd(aliasTraffic);
+    if (SecurityDirectory.find(context.config).isPresent()) {
+      context.waitForEvent(
+          "every storage node to encrypt",
+          () -> context.monitor.countEncryptingNodes() == context.config.getStorageNodes().size());
+    }
   }
 
   /** Every failover, catch-up and copy here has a node of each build at one of its ends. */
