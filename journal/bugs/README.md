@@ -35,7 +35,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed; the rest is a limit |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
-| [424](424-rebuild-waits-for-joining-site.md) | A rebuild waits for ever if the only other site is still joining | open |
 | [940](940-incomplete-leader-awaits-clocks.md) | An incomplete leader does not serve its own expiring records during a cut | open |
 | [941](941-empty-node-serves-at-previous-level.md) | A node with an empty disk serves at the previous format level | open |
 
@@ -266,6 +265,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [421](421-joining-site-admits-another.md) | Sites that were added at once waited for each other for ever | fixed |
 | [422](422-last-voter-confirms-clock-step.md) | A replica that became the only voter adopted a step of its wall clock at once | fixed |
 | [423](423-deletion-limit-starts-at-backward-step.md) | A new log's deletion limit started at a backward step of the wall clock | fixed |
+| [424](424-rebuild-waits-for-joining-site.md) | A rebuild waited for ever if the only other site was still joining | fixed |
 | [430](430-retired-site-blocks-its-takeover.md) | A site that a takeover had retired could not be taken over after the cut ended | fixed |
 | [431](431-resend-of-write-without-effect.md) | The resend of a write without effect undid a later write, despite its ID | fixed |
 | [460](460-staggered-heal-starts-copy.md) | A site took a copy after a cut that was within the retention | fixed |
@@ -277,6 +277,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [852](852-start-with-clock-ahead-forgets-keys.md) | A replica that started with its clock ahead forgot its idempotency keys | fixed |
 | [890](890-master-key-change-not-audited.md) | A change of a node's master keys was not in its audit log | fixed |
 | [891](891-alias-entries-counted-as-records.md) | The audit log counted the entries of aliases as records | fixed |
+| [960](960-new-write-at-previous-release.md) | A write with an alias or an idempotency key timed out at a node of 0.2.1 | fixed |
 | [995](995-catch-up-refuses-local-writes.md) | A catch-up made its site refuse writes | fixed |
 
 ## Leads

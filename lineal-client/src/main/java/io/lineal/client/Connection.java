@@ -52,6 +52,10 @@ final class Connection {
   private static final long IDLE_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final int INITIAL_OUTPUT_BYTES = 8192;
+
+  /** No handshake shows a node's release, so only this error of 0.2.1 does. */
+  private static final String UNSUPPORTED_WRITE_ERROR_PREFIX = "operation is ";
+
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /** Receives the events of a connection, on the I/O thread. */
@@ -74,6 +78,9 @@ final class Connection {
 
     /** {@link Connection#isUsable} may have changed. */
     void onUsabilityChanged();
+
+    /** The node runs 0.2.1, and has closed {@code connection} at a write that it cannot decode. */
+    void onUnsupportedWrite(Connection connection);
 
     /** No attempt that was sent on {@code connection} will get a reply. */
     void onDisconnected(Connection connection);
@@ -336,6 +343,9 @@ final class Connection {
       }
     } else if (frame instanceof ErrorFrame error) {
       closeWithFailure(error.cause());
+      if (error.cause().startsWith(UNSUPPORTED_WRITE_ERROR_PREFIX)) {
+        listener.onUnsupportedWrite(this);
+      }
     } else {
       unansweredAttemptCount--;
       listener.onReply(frame);

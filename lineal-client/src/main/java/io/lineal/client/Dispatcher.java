@@ -250,6 +250,20 @@ final class Dispatcher {
         });
   }
 
+  /** Refuses the attempts on {@code connection} that its node of 0.2.1 cannot have decoded. */
+  void refuseUnsupportedWrites(Connection connection) {
+    List<ReplyFrame> refusals = new ArrayList<>();
+    calls.forEach(
+        call -> {
+          if (call.connection == connection
+              && call instanceof WriteCall write
+              && write.needsCurrentFormatLevel()) {
+            refusals.add(ReplyFrame.createRefusal(call.requestId, Status.NOT_FINALIZED));
+          }
+        });
+    refusals.forEach(this::handleReply);
+  }
+
   private void runDrainTask() {
     drainScheduled.set(false);
     drainSubmissions();

@@ -179,6 +179,11 @@ final class SiteTransport implements Connection.Listener {
   }
 
   @Override
+  public void onUnsupportedWrite(Connection connection) {
+    dispatcher.refuseUnsupportedWrites(connection);
+  }
+
+  @Override
   public void onDisconnected(Connection connection) {
     if (!terminated.isDone()) {
       selector.removeView(connection);

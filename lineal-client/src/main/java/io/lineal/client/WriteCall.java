@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -136,6 +137,12 @@ final class WriteCall extends ClientCall<WriteResult> {
    */
   boolean isOrdered() {
     return session != null || !write.isIncrement();
+  }
+
+  /** Returns true if the write has an optional part that 0.2.1 lacks, such as an alias. */
+  boolean needsCurrentFormatLevel() {
+    int flags = write.toRequest(requestId, key, deadlineNanos, writeId).getOperationFlags();
+    return (flags & ~ExpiryChange.OPERATION_FLAG) != 0;
   }
 
   /** Returns true if {@code reply} proves that no attempt can commit. */

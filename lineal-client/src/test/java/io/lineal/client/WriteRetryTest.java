@@ -3,8 +3,10 @@ package io.lineal.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.ScriptedNode.Attempt;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.ErrorFrame;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,28 @@ final class WriteRetryTest extends ScriptedSite {
     assertThat(awaitFailure(write, UnknownOutcomeException.class).getRefusal())
         .extracting(RefusedException::getStatus)
         .isEqualTo(status);
+  }
+
+  @Test
+  void writesThatThePreviousReleaseCannotDecodeAreRefusedAndOthersRetried() throws Exception {
+    CompletableFuture<WriteResult> aliasWrite =
+        client.writeAsync(KEY, UPDATE.withAliases("email:ada"), client.createSession());
+    CompletableFuture<WriteResult> keyedWrite =
+        client.writeAsync(
+            KEY, UPDATE.withIdempotencyKey(IdempotencyKey.generate()), client.createSession());
+    CompletableFuture<WriteResult> plainWrite =
+        client.writeAsync(KEY, UPDATE.withExpiry(ExpiryChange.after(TIMEOUT)));
+    Attempt first = leader.takeAttempt();
+    leader.takeAttempt();
+    leader.takeAttempt();
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 4));
+    first.send(new ErrorFrame("operation is 16; expected 0 to 6"));
+
+    assertRefused(aliasWrite, Status.NOT_FINALIZED);
+    assertThat(awaitFailure(keyedWrite, UnknownOutcomeException.class).getRefusal())
+        .extracting(RefusedException::getStatus)
+        .isEqualTo(Status.NOT_FINALIZED);
+    assertThat(plainWrite.join().version()).isEqualTo(4);
   }
 
   @Test

@@ -63,11 +63,8 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 424: an empty site learns no cluster ID from a joining site",
-      withExceptions = AssertionError.class)
   void rebuildIsRefusedIfTheOnlyOtherSiteIsStillJoining() {
-    int addedSite = runSetUp(this::stopAddedSiteWhileJoining);
+    int addedSite = stopAddedSiteWhileJoining(/* removedSites= */ List.of(1, 2));
     destroySiteZero();
     cluster.getNodes(addedSite).forEach(Node::start);
 
@@ -78,11 +75,25 @@ class StalledRecoveryScenarioTest extends ScriptedScenario {
         .isEqualTo(State.SOURCELESS);
   }
 
-  /** Leaves site 0 and a new site, which crashes once it has logged the cluster's ID. */
-  private int stopAddedSiteWhileJoining() {
+  @Test
+  void rebuildAwaitsASilentSourceThatAJoiningSiteLists() {
+    int addedSite = stopAddedSiteWhileJoining(/* removedSites= */ List.of(2));
+    Runnable heal = cluster.network.isolateSite(1);
+    destroySiteZero();
+    cluster.getNodes(addedSite).forEach(Node::start);
+
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(RECOVERY_TIMEOUT);
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state()).isEqualTo(State.LOST);
+    heal.run();
+    liveness.checkSitesServing();
+  }
+
+  /** Returns a new site, which crashes once it has logged the cluster's ID. */
+  private int stopAddedSiteWhileJoining(List<Integer> removedSites) {
     awaitVersion(update(0, KEY, "name"));
-    cluster.siteChanger.removeSite(1);
-    cluster.siteChanger.removeSite(2);
+    removedSites.forEach(cluster.siteChanger::removeSite);
     liveness.checkSitesServing();
     int addedSite = cluster.siteChanger.addSite(1);
     waitUntil(() -> cluster.timelines.getMembership(addedSite).clusterId() != 0);

@@ -331,7 +331,7 @@ final class MembershipExchange {
     if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
       return condition.withState(SiteCondition.State.EXHAUSTED);
     }
-    if (isLost() && membership.getPending().clusterId() != 0 && listEstablishedSites().isEmpty()) {
+    if (isLost() && isSourceless()) {
       return condition.withState(SiteCondition.State.SOURCELESS);
     }
     return switch (condition.state()) {
@@ -359,6 +359,22 @@ final class MembershipExchange {
     Membership pending = membership.getPending();
     return site.getMember().isSameIncarnation(pending.getMember(site.getSite()))
         && site.getMembership().clusterId() == pending.clusterId();
+  }
+
+  /** Returns true if no other site has served. A silent site that may have served counts as one. */
+  private boolean isSourceless() {
+    if (membership.getPending().clusterId() != 0) {
+      return listEstablishedSites().isEmpty();
+    }
+    // A1: this log learns no cluster ID from joining sites, so their memberships list the sites.
+    SiteSet listedSites = SiteSet.of(listSites(_ -> true));
+    SiteSet newSites =
+        SiteSet.of(listSites(site -> site.getMember().isKnown() && site.getMember().isNew()));
+    return !newSites.isEmpty()
+        && sites.stream()
+            .filter(site -> site.getMember().isKnown())
+            .map(site -> site.getMembership().getActiveSites(listedSites))
+            .allMatch(newSites.with(runtime.getSite())::containsAll);
   }
 
   /** Returns the sites that have served. */
