@@ -36,7 +36,6 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
 | [940](940-incomplete-leader-awaits-clocks.md) | An incomplete leader does not serve its own expiring records during a cut | open |
-| [941](941-empty-node-serves-at-previous-level.md) | A node with an empty disk serves at the previous format level | open |
 
 ## Fixed, refuted or not reproduced
 
@@ -277,6 +276,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [852](852-start-with-clock-ahead-forgets-keys.md) | A replica that started with its clock ahead forgot its idempotency keys | fixed |
 | [890](890-master-key-change-not-audited.md) | A change of a node's master keys was not in its audit log | fixed |
 | [891](891-alias-entries-counted-as-records.md) | The audit log counted the entries of aliases as records | fixed |
+| [941](941-empty-node-serves-at-previous-level.md) | A node with an empty disk served at the previous format level | fixed |
 | [960](960-new-write-at-previous-release.md) | A write with an alias or an idempotency key timed out at a node of 0.2.1 | fixed |
 | [995](995-catch-up-refuses-local-writes.md) | A catch-up made its site refuse writes | fixed |
 

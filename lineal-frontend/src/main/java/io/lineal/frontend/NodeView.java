@@ -1,13 +1,16 @@
 package io.lineal.frontend;
 
+import io.lineal.client.RefusedException;
 import io.lineal.config.Placement;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
 import io.lineal.status.NodeStatus;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the front ends need from the storage node that hosts them. Thread-safe and non-blocking. */
 public interface NodeView {
@@ -17,7 +20,18 @@ public interface NodeView {
   /** Returns true if an earlier process has run this node, on any data directory. */
   boolean hasRestarted();
 
-  FormatLevel getFormatLevel();
+  /** Returns the level of the requests to send, or null while a node on an empty disk lacks it. */
+  @Nullable FormatLevel findFormatLevel();
+
+  /** Throws a transient {@link RefusedException} while the level is unknown. */
+  default boolean isCurrentFormat() {
+    FormatLevel level = findFormatLevel();
+    if (level == null) {
+      throw new RefusedException(
+          Status.UNREACHABLE, "this node is starting, and does not know the format level yet");
+    }
+    return level == FormatLevel.CURRENT;
+  }
 
   /** Returns the current members and replicas of all sites. */
   Placement getPlacement();

@@ -53,6 +53,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
 public final class TestNode implements NodeView, AutoCloseable {
@@ -75,7 +76,7 @@ public final class TestNode implements NodeView, AutoCloseable {
   private volatile boolean peerReachable = true;
   private volatile boolean hidesRecords;
   private volatile boolean restarted;
-  private volatile FormatLevel formatLevel = FormatLevel.CURRENT;
+  private volatile @Nullable FormatLevel formatLevel = FormatLevel.CURRENT;
 
   public TestNode() {
     this(Settings.DEFAULTS, ConnectionLimits.DEFAULT);
@@ -226,12 +227,12 @@ public final class TestNode implements NodeView, AutoCloseable {
     peerReachable = value;
   }
 
-  public void setFormatLevel(FormatLevel level) {
+  public void setFormatLevel(@Nullable FormatLevel level) {
     formatLevel = level;
   }
 
   @Override
-  public FormatLevel getFormatLevel() {
+  public @Nullable FormatLevel findFormatLevel() {
     return formatLevel;
   }
 

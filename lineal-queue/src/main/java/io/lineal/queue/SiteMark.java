@@ -28,13 +28,20 @@ public final class SiteMark {
 
   /** Blocks. {@code queue} must have joined its site. */
   public static void markSite(QueueClient queue) throws IOException {
-    StoredRecord absent = new StoredRecord(null, false);
     StoredRecord stored =
-        queue
-            .createSharedValue(SiteRecord.PATH, FORMAT, absent)
+        createValue(queue)
             .update(current -> new StoredRecord(current.site(), current.site() != null));
     if (!stored.isMarked()) {
       throw new IOException("the queue has no site record");
     }
+  }
+
+  /** Blocks. {@code queue} must have joined its site. */
+  public static boolean isSiteMarked(QueueClient queue) throws IOException {
+    return createValue(queue).refresh().isMarked();
+  }
+
+  private static SharedValue<StoredRecord> createValue(QueueClient queue) {
+    return queue.createSharedValue(SiteRecord.PATH, FORMAT, new StoredRecord(null, false));
   }
 }

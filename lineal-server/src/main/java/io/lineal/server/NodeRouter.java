@@ -132,7 +132,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
             directory.getFormatLevel(),
             NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);
-    this.aliasService = new AliasService(environment.formatLevel());
+    this.aliasService = new AliasService(environment.formatLevel()::findClusterLevel);
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
     this.clientsByShard =
         shards.stream()

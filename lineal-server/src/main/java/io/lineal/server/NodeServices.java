@@ -188,8 +188,8 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   }
 
   @Override
-  public FormatLevel getFormatLevel() {
-    return router.getEnvironment().formatLevel().get();
+  public @Nullable FormatLevel findFormatLevel() {
+    return router.getEnvironment().formatLevel().findRequestLevel();
   }
 
   @Override
@@ -204,7 +204,9 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   @Override
   public boolean isReady() {
-    return monitor.getView().isReady(self.id()) && (tls == null || tls.isCertificateValid());
+    return monitor.getView().isReady(self.id())
+        && findFormatLevel() != null
+        && (tls == null || tls.isCertificateValid());
   }
 
   @Override

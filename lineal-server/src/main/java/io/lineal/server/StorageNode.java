@@ -160,8 +160,7 @@ public final class StorageNode implements AutoCloseable {
     WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
     NodeRouter router =
         new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
-    UpgradeService upgrade =
-        resources.add(new UpgradeService(directory, router.getReplicas(), queue, tls));
+    UpgradeService upgrade = resources.add(new UpgradeService(directory, router, queue, tls));
     StartHistory starts =
         resources.add(
             new StartHistory(

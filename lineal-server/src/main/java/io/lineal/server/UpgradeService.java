@@ -9,6 +9,7 @@ import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeBuild;
 import io.lineal.queue.SiteMark;
 import io.lineal.security.NodeTls;
+import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.ReplicaManager;
 import io.lineal.status.BuildReport;
@@ -25,27 +26,33 @@ import org.slf4j.LoggerFactory;
 final class UpgradeService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeService.class);
   private static final Duration MARK_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(1);
 
   private final DataDirectory directory;
   private final ReplicaManager replicas;
   private final QueueClient queue;
+  private final SiteMonitor monitor;
   private final @Nullable NodeTls tls;
   private final Thread siteMarker =
-      Thread.ofPlatform().daemon().name("site-marker").unstarted(this::markSiteAfterDirectory);
+      Thread.ofPlatform().daemon().name("site-marker").unstarted(this::synchronizeMarks);
   private volatile boolean hasJoined;
 
   UpgradeService(
-      DataDirectory directory, ReplicaManager replicas, QueueClient queue, @Nullable NodeTls tls) {
+      DataDirectory directory, NodeRouter router, QueueClient queue, @Nullable NodeTls tls) {
     this.directory = directory;
-    this.replicas = replicas;
+    this.replicas = router.getReplicas();
+    this.monitor = router.getEnvironment().monitor();
     this.queue = queue;
     this.tls = tls;
   }
 
   /** Is called once, when the node has joined its site's queue. */
-  void start() {
-    hasJoined = true;
+  void start() throws IOException {
+    if (queue.wasSiteMarked()) {
+      directory.mark();
+    }
     siteMarker.start();
+    hasJoined = true;
   }
 
   /** Returns the newest formats that the directory is allowed to have. */
@@ -93,10 +100,13 @@ final class UpgradeService implements AutoCloseable {
         build.filter(QueueNodeBuild::isMarked).isPresent());
   }
 
-  /** The directory is also marked without a command, in a new cluster and at an added site. */
-  private void markSiteAfterDirectory() {
+  /**
+   * Copies the directory's mark to the site, or the reverse. Without a command, a replica marks its
+   * directory in a new cluster and at an added site, and a node may have no replica.
+   */
+  private void synchronizeMarks() {
     try {
-      while (!directory.isMarked() || !tryMarkSite()) {
+      while (!tryCopyMark()) {
         Thread.sleep(MARK_POLL_INTERVAL);
       }
     } catch (InterruptedException _) {
@@ -104,12 +114,25 @@ final class UpgradeService implements AutoCloseable {
     }
   }
 
-  private boolean tryMarkSite() {
+  /** Returns true once both have the mark. */
+  private boolean tryCopyMark() {
     try {
-      SiteMark.markSite(queue);
-      return true;
+      if (directory.isMarked()) {
+        SiteMark.markSite(queue);
+        return true;
+      }
+      // A site that does not serve yet may be a new or a rebuilt one of a finalized cluster.
+      boolean isServing = monitor.getView().topology().hasReadableReplica();
+      if (SiteMark.isSiteMarked(queue)) {
+        directory.mark();
+        return true;
+      }
+      if (isServing) {
+        directory.getFormatLevel().recordUnmarkedSite();
+      }
+      return false;
     } catch (IOException e) {
-      LOG.info("Cannot mark the site's queue now: {}", e.getMessage());
+      LOG.debug("Cannot compare the marks of the directory and the site now: {}", e.getMessage());
       return false;
     }
   }
@@ -117,5 +140,10 @@ final class UpgradeService implements AutoCloseable {
   @Override
   public void close() {
     siteMarker.interrupt();
+    try {
+      siteMarker.join(STOP_TIMEOUT.toMillis()); // It must not write to a closed directory.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

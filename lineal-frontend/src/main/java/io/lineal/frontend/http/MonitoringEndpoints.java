@@ -16,7 +16,6 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
-import io.lineal.protocol.FormatLevel;
 import io.lineal.protocol.Key;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -101,12 +100,12 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   /** Lists the storage nodes of this site, for clients that fail over among them. */
   private Response listNodes() {
     int site = node.self().site();
+    boolean isFinalized = node.view().isCurrentFormat();
     return Response.ofJson(
         generator -> {
           generator.writeStringField("site", node.getSiteName(site));
           generator.writeNumberField("partition_count", node.config().partitionCount());
-          generator.writeBooleanField(
-              "finalized", node.view().getFormatLevel() == FormatLevel.CURRENT);
+          generator.writeBooleanField("finalized", isFinalized);
           generator.writeArrayFieldStart("nodes");
           for (StorageNodeConfig member : node.view().getPlacement().getSite(site).nodes()) {
             generator.writeStartObject();

@@ -119,7 +119,7 @@ final class CommandRunner {
           last instanceof Execution read && read.sharedRead != null && !read.sharedRead.isClosed()
               ? read.sharedRead
               : new SharedRead();
-    } else if (last != null && execution.refusal == null && records.isCurrentFormat()) {
+    } else if (last != null && execution.refusal == null && records.supportsPredecessors()) {
       WriteBatch batch =
           last instanceof WriteBatch existing && !existing.hasStarted()
               ? existing

@@ -46,7 +46,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   /** The master's test for a string would reveal an excluded field, which a read omits. */
   private CompletableFuture<Reply> writeHash(
       Invocation call, Write write, Function<WriteResult, Reply> format) {
-    boolean testsType = records.isCurrentFormat() && !call.caller().policy().hasHiddenFields();
+    boolean testsType = !call.caller().policy().hasHiddenFields() && records.isCurrentFormat();
     return records
         .write(call.caller(), call.getKey(), testsType ? write.ifTypeKept() : write, null)
         .handle(

@@ -236,9 +236,17 @@ public final class RecordService {
             caller.policy().scopeWriteId(link.writeId()), link.predecessorId(), link.stamp()));
   }
 
-  /** Returns true if every node knows the links and the conditions of this release. */
+  /**
+   * Returns true if every node knows the links and the conditions of this release. Throws a
+   * transient refusal while that is unknown.
+   */
   public boolean isCurrentFormat() {
-    return node.view().getFormatLevel() == FormatLevel.CURRENT;
+    return node.view().isCurrentFormat();
+  }
+
+  /** T6: returns true if a write is known to be able to name a predecessor. */
+  public boolean supportsPredecessors() {
+    return node.view().findFormatLevel() == FormatLevel.CURRENT;
   }
 
   /** Returns how many sites must have {@code write} before it is acknowledged. */

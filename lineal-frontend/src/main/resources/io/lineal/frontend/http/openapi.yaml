@@ -289,6 +289,7 @@ paths:
                       properties:
                         name: {type: string}
                         address: {type: string, description: The host and port of its HTTP API.}
+        "503": {$ref: "#/components/responses/Refused"}
   /v1/locate/{key}:
     get:
       operationId: locateRecord

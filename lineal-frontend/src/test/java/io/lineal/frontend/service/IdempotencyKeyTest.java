@@ -89,6 +89,16 @@ final class IdempotencyKeyTest {
   }
 
   @Test
+  void refusesOnlyTheWritesThatDependOnAnUnknownFormatLevel() throws IOException {
+    node.setFormatLevel(null);
+
+    assertThat(sendPut(UUID)).contains("\"refusal\":\"unreachable\"");
+    assertThat(redis.call("SET k value")).startsWith("+OK");
+    assertThat(redis.call("HSET k field value")).startsWith("-REFUSED this node is starting");
+    assertThat(node.getSite().get("k").getVersion()).isEqualTo(1);
+  }
+
+  @Test
   void incrementsAndDeletesWithOptions() throws IOException {
     assertThat(redis.call("RECORD.INCRBY k a 5 IFVERSION 0")).startsWith(":5");
     assertThat(redis.call("RECORD.DEL k IFVERSION 7")).startsWith("-MISMATCH 1");

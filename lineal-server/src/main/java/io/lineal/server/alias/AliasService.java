@@ -39,13 +39,13 @@ public final class AliasService {
   /** T3: the steps end earlier than the caller's wait, so that a refusal still reaches it. */
   private static final long MAX_REPLY_MARGIN_NANOS = Duration.ofMillis(50).toNanos();
 
-  private final Supplier<FormatLevel> formatLevel;
+  private final Supplier<@Nullable FormatLevel> formatLevel;
   private final Semaphore availableBytes = new Semaphore(MAX_CHARGED_BYTES);
   private volatile @Nullable Connection connection;
 
   private record Connection(ClientRecords records, UsageMarker marker) {}
 
-  public AliasService(Supplier<FormatLevel> formatLevel) {
+  public AliasService(Supplier<@Nullable FormatLevel> formatLevel) {
     this.formatLevel = formatLevel;
   }
 
@@ -80,9 +80,10 @@ public final class AliasService {
     Connection current = connection;
     int byteCount =
         write.fields().length + STEP_BYTES * (1 + AliasChange.parse(write.fields()).added().size());
-    if (current == null) {
+    FormatLevel level = formatLevel.get();
+    if (current == null || level == null) {
       reply.accept(Outcome.of(Status.NOT_LEADER));
-    } else if (formatLevel.get() != FormatLevel.CURRENT) {
+    } else if (level != FormatLevel.CURRENT) {
       reply.accept(Outcome.of(Status.NOT_FINALIZED));
     } else if (write.hasPredecessor()) {
       reply.accept(Outcome.of(Status.NOT_ORDERED));

@@ -86,6 +86,9 @@ public final class DataDirectory implements AutoCloseable {
       DurableFiles.createDirectories(directory.getMarkerDirectory());
       if (directory.identity.containsKey(LEVEL)) {
         directory.formatLevel.raiseTo(FormatLevel.CURRENT);
+      } else if (directory.getQueueId() != null) {
+        // A directory is marked before it records a marked site's queue, and by each finalization.
+        directory.formatLevel.recordUnmarkedSite();
       }
       return directory;
     } catch (IOException | RuntimeException e) {
