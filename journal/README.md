@@ -5,26 +5,40 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 [The list of bugs](bugs/README.md) has one file for each bug: how it showed, its cause, its fix and that fix's cost.
 
-## Replication and failover
+## Start here
 
-- [The commit path](commit-path.md)
+- [The commit path](commit-path.md): how a write becomes durable and reaches the other sites
+- [The level of a read that names none](read-defaults.md): why reads are linearizable by default
+- [The queue's own quorum protocol](queue-protocol.md): how a log is replicated within a site
+- [A log-structured store](log-structured-store.md): what replaced RocksDB, and why
+- [The format level: upgrades without a stop](format-level.md): how two releases share a cluster
+- [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md): what limits the speed
+- [Conflicting promises](conflicting-promises.md): which promises cannot all hold, and which one wins
+
+## Records and replication
+
 - [Imports by reference or by value](imports-by-reference.md)
 - [A rebuild with no complete source](salvage.md)
 - [Owners for the leader's state](leader-state-owners.md)
 - [Contended keys](contended-keys.md)
 - [Prefixes that name their insert site](insert-prefixes.md)
-- [The level of a read that names none](read-defaults.md)
 - [Confirming remote reads in batches](default-reads.md)
 - [Expiry of records](expiry.md)
 - [Aliases: unique second keys](aliases.md)
 - [Purging tombstones](tombstone-purge.md)
 - [Returning the space and the bytes of purged keys](erasure.md)
 - [Deadlines across a suspension](deadline-clock.md)
+
+## Failover and health
+
 - [Failover on real processes, under load](failover.md)
 - [The gap that clients see when a storage node fails](failover-gap.md)
 - [Health means progress](health.md)
-- [One design for admission and scheduling](admission.md)
 - [Slow machines, hedged reads, and load that looked like a slow disk](slow-machines.md)
+
+## Overload
+
+- [One design for admission and scheduling](admission.md)
 - [Jitter is not overload](jitter.md)
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
@@ -44,7 +58,6 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 ## Sites and nodes
 
-- [The format level: upgrades without a stop](format-level.md)
 - [Draining a site](site-drain.md)
 - [Rebuilding a site that has lost its disks](site-rebuild.md)
 - [Taking over a lost site](site-takeover.md)
@@ -59,7 +72,6 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 ## The queue
 
 - [The choice of queue](queue-choice.md)
-- [The queue's own quorum protocol](queue-protocol.md)
 - [The queue's side of the fence check](fence-check.md)
 - [Queue nodes with empty or old disks](queue-old-disks.md)
 - [One queue node with two disks](queue-disk-registration.md)
@@ -72,7 +84,6 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 ## The store
 
-- [A log-structured store](log-structured-store.md)
 - [RocksDB at its best](rocksdb-at-its-best.md)
 - [Cache layout](cache-layout.md)
 - [The cost of an index lookup](index-directory.md)
@@ -144,7 +155,6 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Memory that a shard's partitions share](pooled-memory.md)
 - [Capturing lambdas on hot paths](capturing-lambdas.md)
 - [The Java client's CPU per read](client-read-path.md)
-- [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md)
 - [Where the main job's CPU and tail latency go](cpu-placement.md)
 - [Why 10 s windows missed their limits](tail-latency.md)
 - [The start time of a command](command-start-time.md)
@@ -154,7 +164,9 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The benchmark's method](benchmark-method.md)
 - [The baseline](baseline.md)
 - [Measuring the speed goals](speed-measurements.md)
-- [Where the main job's time goes](where-the-time-goes.md), [after the fence check](time-after-the-fence-check.md), and [after the write path](time-after-the-write-path.md)
+- [Where the main job's time goes](where-the-time-goes.md)
+- [Where it goes after the fence check](time-after-the-fence-check.md)
+- [Where it goes after the write path](time-after-the-write-path.md)
 - [The first run of the multi-host script](first-multihost-run.md)
 - [The run in the target's shape](target-shape.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
@@ -166,7 +178,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The WAN proxy polls on a timer](wan-proxy.md)
 - [Latency and queue metrics](monitoring.md)
 
-## Tests and reviews
+## Tests, builds and documents
 
 - [The simulator: what it found, and what it can find](simulator.md)
 - [The fault check](fault-check.md)
@@ -174,14 +186,17 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Failing disks, links, addresses and clocks in `lineal check`](fault-sandbox.md)
 - [Tests that fail on 0.1.0](regression-tests.md)
 - [The time of CI](ci-time.md)
+- [The order of the demo, and the shape of the manual](manual.md)
 - [A server archive without the test tools](server-archive.md)
 - [The conversion of RocksDB stores, outside the server](store-migration.md)
-- [Our assumptions against the libraries' sources](library-assumptions.md)
-- [Reviews of the operations features, and of the purge and erasure](review.md)
-- [A second reading of the store and of the changed tests](store-review.md)
+
+## Independent checks and reviews
+
 - [An independent check of 0.3.0](independent-check.md)
 - [A second independent check of 0.3.0](second-independent-check.md)
 - [A third independent check of 0.3.0](third-independent-check.md)
 - [A fourth independent check of 0.3.0](fourth-independent-check.md)
 - [An independent check of rights, the audit log and encryption](security-check.md)
-- [Conflicting promises](conflicting-promises.md)
+- [Reviews of the operations features, and of the purge and erasure](review.md)
+- [A second reading of the store and of the changed tests](store-review.md)
+- [Our assumptions against the libraries' sources](library-assumptions.md)
