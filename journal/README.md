@@ -172,7 +172,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [One benchmark on several generator machines](distributed-benchmark.md)
 - [A generator that costs its share](generator-share.md)
 - [Auditing by digests that the nodes compute](slot-digests.md)
-- [Comparing with Valkey and MongoDB](peers.md)
+- [Comparing with Valkey, Kvrocks and MongoDB](peers.md)
 - [YCSB as an outside check](ycsb.md)
 - [Running 26 JVMs on one machine](local-cluster.md)
 - [The WAN proxy polls on a timer](wan-proxy.md)

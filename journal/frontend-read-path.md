@@ -292,3 +292,17 @@ A response is now also written as soon as it is encoded. With 256 connections on
 
 Twice the rate needs a ratio near 3.5. The kernel takes about a third, and the rest is flat: 7% each for the JSON and the dispatch, 5% for Netty's decoder, and 6% for the pipeline's bookkeeping, all with cold caches.
 The next design would be a handler for plain `GET`s that parses the bytes itself and renders from the cache into the socket's buffer. It was not built, because it is a second copy of the rules for origins, identities, tokens and budgets.
+
+## What an unpipelined default read costs in 0.3.0
+
+Shares of the storage nodes' CPU time, from one async-profiler run each on a busy machine. One site with two nodes of two threads, and 2 KB records. In the first column, 40% of the keys were absent.
+
+| | Redis, 48 connections | Redis, 1,024 | HTTP, 48 |
+| --- | --- | --- | --- |
+| Sending the fence checks | 26% | 8% | 9% |
+| Sending replies, and for HTTP the reads that the other node leads | 20% | 22% | 28% |
+| `recv` and `epoll_wait` | 15% | 11% | 12% |
+| The costliest Java method by itself | 1.3% | 1.4% | 1.2% |
+
+So the largest costs are system calls, and nothing was changed. With 48 connections, a shard's 12 share each round of two messages. A [pause](fence-check.md#cost) made rounds larger, and lowered the rate.
+At saturation, removing all fence checks would still leave the goal of twice 0.2.1's rate per core far away.
