@@ -14,8 +14,8 @@ import java.util.function.BooleanSupplier;
  * arrival order, and the clients take turns by bytes.
  *
  * <p>A burst or a stall only delays calls. A client is <b>overloading</b> once its calls keep
- * arriving behind a queue that advances, but does not shrink. Its queue is then kept short, and the
- * excess refused (journal/admission.md).
+ * arriving behind a queue that advances, but grows. Its queue is then kept short, and the excess
+ * refused (journal/admission.md).
  */
 final class CallQueue {
   /** Is below the reply timeout of {@link Forwarder}, so a waiting write is not forwarded again. */
@@ -31,8 +31,13 @@ final class CallQueue {
    */
   private static final long INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
 
-  /** A stall makes one interval look like an overload, so a trend needs two. */
-  private static final int TREND_INTERVAL_COUNT = 2;
+  /** A stall or a burst makes one interval look like an overload, and the window's cut another. */
+  private static final int GROWING_INTERVAL_COUNT = 3;
+
+  private static final int CALM_INTERVAL_COUNT = 2;
+
+  /** The queue of a closed loop has a constant length, and its calls need no refusal. */
+  private static final int PASSED_COUNT_PER_EXCESS_CALL = 50;
 
   private static final int TURN_BYTES = 16 << 10;
 
@@ -71,7 +76,7 @@ final class CallQueue {
     int resumedCount;
     int refusedCount;
 
-    /** The consecutive intervals in which the queue did not shrink. */
+    /** The consecutive intervals in which the queue grew. */
     int growingIntervalCount;
 
     /** The consecutive intervals that refused under a tenth of the calls. */
@@ -240,11 +245,12 @@ final class CallQueue {
     if (nowNanos - client.intervalNanos < INTERVAL_NANOS || passedCount == 0) {
       return;
     }
-    boolean isGrowing = waiterCount + client.refusedCount >= client.intervalWaiterCount;
+    long excessCount = (long) waiterCount + client.refusedCount - client.intervalWaiterCount;
+    boolean isGrowing = excessCount * PASSED_COUNT_PER_EXCESS_CALL > passedCount;
     client.growingIntervalCount = isGrowing ? client.growingIntervalCount + 1 : 0;
     client.calmIntervalCount =
         client.refusedCount * 9L < passedCount ? client.calmIntervalCount + 1 : 0;
-    client.overloading &= client.calmIntervalCount < TREND_INTERVAL_COUNT;
+    client.overloading &= client.calmIntervalCount < CALM_INTERVAL_COUNT;
     startInterval(client, nowNanos);
   }
 
@@ -259,7 +265,7 @@ final class CallQueue {
 
   private boolean hasStandingQueue(Client client, long nowNanos) {
     return hasAdvanced
-        && client.growingIntervalCount >= TREND_INTERVAL_COUNT
+        && client.growingIntervalCount >= GROWING_INTERVAL_COUNT
         && !client.waiters.isEmpty()
         && nowNanos - advanceNanos > MAX_BURST_WAIT_NANOS
         && nowNanos - client.waiters.getFirst().startNanos() > MAX_BURST_WAIT_NANOS;

@@ -71,6 +71,15 @@ class CallQueueTest implements CallQueue.Calls {
     assertThat(heavy.refusedCount).isZero();
   }
 
+  /** A fixed number of callers at a slow stage, as at a site that has just restarted. */
+  @Test
+  void queueOfConstantLengthCausesNoRefusal() {
+    run(1, 700 * CAPACITY, CAPACITY);
+    run(5000, CAPACITY - 1, CAPACITY);
+    assertThat(heavy.refusedCount).isZero();
+    assertThat(heavy.latencies.getLast()).isGreaterThan(CallQueue.MAX_BURST_WAIT_NANOS);
+  }
+
   @Test
   void shortStallsDoNotProlongAnOverload() {
     run(2000, 30, CAPACITY);
