@@ -34,12 +34,18 @@ final class OverloadDetector {
 
   private static final int INTERVAL_CHECK_COUNT = 5;
 
+  /** An overload may only have paused, so for this many checks a shorter delay resumes it. */
+  private static final int RELAPSE_CHECK_COUNT = 60;
+
+  private static final long MIN_RELAPSE_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
   /** An overload ends after this many intervals with spare capacity for the refused calls. */
   private static final int CALM_INTERVAL_COUNT = 2;
 
   private final LongAdder refusedCount = new LongAdder();
   private int standingCheckCount;
   private double usualCallsPerCheck;
+  private int relapseCheckCount;
   private int intervalCheckCount;
   private int calmIntervalCount;
   private long intervalSentCount;
@@ -59,6 +65,7 @@ final class OverloadDetector {
 
   void reset() {
     standingCheckCount = 0;
+    relapseCheckCount = 0;
     calmIntervalCount = 0;
     peakServedCount = 0;
     overloaded = false;
@@ -90,6 +97,13 @@ final class OverloadDetector {
     }
   }
 
+  /** Needs no check, because those are late while a flood of calls occupies the I/O thread. */
+  void recordPrediction(long delayNanos, long sentCount, long readCount) {
+    if (relapseCheckCount > 0 && !overloaded && delayNanos > MIN_RELAPSE_DELAY_NANOS) {
+      startOverload(sentCount, readCount);
+    }
+  }
+
   /**
    * Runs at each check of the connection.
    *
@@ -98,6 +112,7 @@ final class OverloadDetector {
    * @param readCount those of them that a pong has confirmed
    */
   void check(long delayNanos, boolean isSilent, long sentCount, long readCount) {
+    relapseCheckCount = Math.max(relapseCheckCount - 1, 0);
     if (overloaded) {
       if (++intervalCheckCount == INTERVAL_CHECK_COUNT) {
         finishInterval(sentCount, readCount, isSilent);
@@ -116,10 +131,14 @@ final class OverloadDetector {
               > MIN_SURGE_FACTOR * usualCallsPerCheck;
       if (standingCheckCount >= (isSurge ? STANDING_CHECK_COUNT : SLOWDOWN_CHECK_COUNT)
           && refusedCount.sum() * 2 > sentCount - readCount) {
-        overloaded = true;
-        startInterval(sentCount, readCount);
+        startOverload(sentCount, readCount);
       }
     }
+  }
+
+  private void startOverload(long sentCount, long readCount) {
+    overloaded = true;
+    startInterval(sentCount, readCount);
   }
 
   private double computeCallsPerCheck(long sentCount, int checkCount) {
@@ -150,6 +169,7 @@ final class OverloadDetector {
         Math.min(Math.max(targetExtensionNanos + stepNanos, 0), MAX_TARGET_EXTENSION_NANOS);
     if (calmIntervalCount == CALM_INTERVAL_COUNT) {
       reset();
+      relapseCheckCount = RELAPSE_CHECK_COUNT;
     }
     startInterval(sentCount, readCount);
   }

@@ -213,6 +213,7 @@ final class QueueThrottle {
     double requestNanos = Math.max(servedCount < 1 ? 0 : busyNanos / servedCount, minRequestNanos);
     predictedDelayNanos =
         Math.max((long) ((double) Math.max(unreadCount, 0) * requestNanos) - getBaseNanos(), 0);
+    detector.recordPrediction(predictedDelayNanos, sentCount, readCount);
   }
 
   private long getBaseNanos() {

@@ -107,6 +107,15 @@ class QueueThrottleTest {
     assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 60 * MILLISECOND);
   }
 
+  /** The server reads fast for a while if it moves the requests to a queue of its own. */
+  @Test
+  void overloadResumesWithoutAnotherOnset() {
+    run(4000, 2 * CAPACITY, CAPACITY);
+    run(1000, 2 * CAPACITY, 3 * CAPACITY);
+    run(2000, 2 * CAPACITY, CAPACITY);
+    assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 400 * MILLISECOND);
+  }
+
   @Test
   void queueStaysShortAtASmallExcess() {
     run(4000, 3 * CAPACITY, CAPACITY);
