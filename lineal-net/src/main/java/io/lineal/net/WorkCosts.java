@@ -10,10 +10,11 @@ public final class WorkCosts {
   public static final long FRAME_NANOS = 2000;
 
   /**
-   * Ordering, appending, applying and pushing a write, and a standby's work for another. A pass
-   * then admits fewer writes than it can apply, so that a backlog stays in its connection.
+   * Ordering, appending, applying and pushing a write, and a standby's work for another, charged
+   * six times. A pass then admits far fewer writes than it can apply, so a backlog stays in its
+   * connection, and the passes that other clients wait for stay short.
    */
-  private static final long WRITE_NANOS = 16_000;
+  private static final long WRITE_NANOS = 64_000;
 
   /** A write is copied, compressed, checksummed and sent several times. */
   private static final int WRITE_NANOS_PER_BYTE = 4;
