@@ -97,8 +97,8 @@ final class OverloadDetector {
     }
   }
 
-  /** Needs no check, because those are late while a flood of calls occupies the I/O thread. */
-  void recordPrediction(long delayNanos, long sentCount, long readCount) {
+  /** Takes the arguments of {@link #check}, which runs late while calls saturate the I/O thread. */
+  void recordPing(long delayNanos, long sentCount, long readCount) {
     if (relapseCheckCount > 0 && !overloaded && delayNanos > MIN_RELAPSE_DELAY_NANOS) {
       startOverload(sentCount, readCount);
     }
@@ -148,8 +148,10 @@ final class OverloadDetector {
   private void finishInterval(long sentCount, long readCount, boolean isSilent) {
     long admittedCount = sentCount - intervalSentCount;
     long refusalCount = refusedCount.sum();
-    long servedCount = readCount - intervalReadCount;
-    peakServedCount = Math.max(peakServedCount * 31 / 32, servedCount);
+    // The counts differ while a queue fills or drains, and one pong can confirm seconds of work.
+    long confirmedCount = readCount - intervalReadCount;
+    long servedCount = Math.max(admittedCount, confirmedCount);
+    peakServedCount = Math.max(peakServedCount * 31 / 32, Math.min(admittedCount, confirmedCount));
     boolean hasCollapsed =
         servedCount < peakServedCount / 2 && targetExtensionNanos == MAX_TARGET_EXTENSION_NANOS;
     boolean isCalm =

@@ -103,6 +103,7 @@ final class QueueThrottle {
     pings.add(new Ping(nowNanos, sentCount, sentCount - readCount, isProbe));
     pingedCount = sentCount;
     pingNanos = nowNanos;
+    detector.recordPing(computeDelayNanos(nowNanos), sentCount, readCount);
     predictDelay();
   }
 
@@ -145,8 +146,13 @@ final class QueueThrottle {
       minRequestNanos = (busyNanos * weight + (double) gapNanos) / Math.max(count, 1);
       predictDelay();
     }
-    long delayNanos = oldest == null ? 0 : nowNanos - oldest.sentNanos() - getBaseNanos();
-    detector.check(delayNanos, isSilent, sentCount, readCount);
+    detector.check(computeDelayNanos(nowNanos), isSilent, sentCount, readCount);
+  }
+
+  /** Returns the age of the oldest unanswered ping, beyond the shortest round trip. */
+  private long computeDelayNanos(long nowNanos) {
+    Ping oldest = pings.peek();
+    return oldest == null ? 0 : nowNanos - oldest.sentNanos() - getBaseNanos();
   }
 
   /** For any thread. */
@@ -213,7 +219,6 @@ final class QueueThrottle {
     double requestNanos = Math.max(servedCount < 1 ? 0 : busyNanos / servedCount, minRequestNanos);
     predictedDelayNanos =
         Math.max((long) ((double) Math.max(unreadCount, 0) * requestNanos) - getBaseNanos(), 0);
-    detector.recordPrediction(predictedDelayNanos, sentCount, readCount);
   }
 
   private long getBaseNanos() {

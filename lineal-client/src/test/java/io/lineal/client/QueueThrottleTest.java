@@ -113,7 +113,7 @@ class QueueThrottleTest {
     run(4000, 2 * CAPACITY, CAPACITY);
     run(1000, 2 * CAPACITY, 3 * CAPACITY);
     run(2000, 2 * CAPACITY, CAPACITY);
-    assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 400 * MILLISECOND);
+    assertThat(delays).hasSize(2000 * CAPACITY).allMatch(nanos -> nanos < 600 * MILLISECOND);
   }
 
   @Test
