@@ -231,6 +231,13 @@ final class Connection {
     throttle.countRefusal();
   }
 
+  /** O9: a call that waits for room in the output is part of this connection's queue. */
+  void countUnsentCall() {
+    if (clock != null && channel != null && !channel.isWritable()) {
+      throttle.countUnsentRequest();
+    }
+  }
+
   String describeFailure() {
     return address + " (" + lastFailure + ")";
   }

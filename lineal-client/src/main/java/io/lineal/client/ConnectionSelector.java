@@ -96,6 +96,14 @@ final class ConnectionSelector {
     }
   }
 
+  /** O9: counts a new call that no connection could send. */
+  void countUnsentCall(ClientCall<?> call) {
+    Connection connection = findFirstConnection(call);
+    if (connection != null) {
+      connection.countUnsentCall();
+    }
+  }
+
   private @Nullable Connection findFirstConnection(ClientCall<?> call) {
     if (call.node != ClientCall.ROUTED) {
       return null;

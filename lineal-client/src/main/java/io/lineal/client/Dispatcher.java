@@ -279,7 +279,9 @@ final class Dispatcher {
     assignWriteId(call);
     registerCall(call);
     sendAttempt(call);
-    if (call instanceof ReadCall read && read.connection != null && read.allowsHedge()) {
+    if (call.connection == null) {
+      selector.countUnsentCall(call);
+    } else if (call instanceof ReadCall read && read.allowsHedge()) {
       calls.setDueTime(read, hedgeBudget.addRead(read.startNanos));
       scheduleTick();
     }

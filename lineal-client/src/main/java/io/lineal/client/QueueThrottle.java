@@ -45,6 +45,10 @@ final class QueueThrottle {
   private long sentCount;
   private long readCount;
   private long pingedCount;
+
+  /** The calls that wait for room in the output. They are all sent once it has some. */
+  private long unsentCount;
+
   private long pingNanos;
   private long pongNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
@@ -72,6 +76,7 @@ final class QueueThrottle {
     pings.clear();
     readCount = sentCount;
     pingedCount = sentCount;
+    unsentCount = 0;
     minRoundTripNanos = Long.MAX_VALUE;
     silentNanos = 0;
     busyNanos = 0;
@@ -81,8 +86,14 @@ final class QueueThrottle {
     detector.reset();
   }
 
+  void countUnsentRequest() {
+    unsentCount++;
+    predictDelay();
+  }
+
   void countRequest() {
     sentCount++;
+    unsentCount = 0;
     // A prediction after each request would favour those that come first in every batch.
     if (detector.isOverloaded()
         && (double) (sentCount - pingedCount) * busyNanos > PREDICTION_STEP_NANOS * servedCount) {
@@ -215,7 +226,7 @@ final class QueueThrottle {
   }
 
   private void predictDelay() {
-    long unreadCount = sentCount - readCount - MIN_UNREAD_COUNT;
+    long unreadCount = unsentCount + sentCount - readCount - MIN_UNREAD_COUNT;
     double requestNanos = Math.max(servedCount < 1 ? 0 : busyNanos / servedCount, minRequestNanos);
     predictedDelayNanos =
         Math.max((long) ((double) Math.max(unreadCount, 0) * requestNanos) - getBaseNanos(), 0);

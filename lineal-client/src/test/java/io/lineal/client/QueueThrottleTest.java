@@ -117,6 +117,18 @@ class QueueThrottleTest {
   }
 
   @Test
+  void callsThatWaitForRoomInTheOutputAreAPartOfTheQueue() {
+    run(1000, CAPACITY * 14 / 10, CAPACITY);
+    long backlogNanos = 250 * MILLISECOND;
+    long deadlineNanos = nowNanos + 2000 * MILLISECOND;
+    assertThat(throttle.refusesCall(backlogNanos, deadlineNanos)).isFalse();
+    for (int index = 0; index < 500 * CAPACITY; index++) {
+      throttle.countUnsentRequest();
+    }
+    assertThat(throttle.refusesCall(backlogNanos, deadlineNanos)).isTrue();
+  }
+
+  @Test
   void queueStaysShortAtASmallExcess() {
     run(4000, 3 * CAPACITY, CAPACITY);
     run(10_000, CAPACITY * 105 / 100, CAPACITY);
