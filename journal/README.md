@@ -185,6 +185,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [One fault framework for `bench` and `check`](one-fault-framework.md)
 - [Failing disks, links, addresses and clocks in `lineal check`](fault-sandbox.md)
 - [Tests that fail on 0.1.0](regression-tests.md)
+- [Earlier testers' scripts on 0.3.0](reproduction-scripts.md)
 - [The time of CI](ci-time.md)
 - [The order of the demo, and the shape of the manual](manual.md)
 - [A server archive without the test tools](server-archive.md)
