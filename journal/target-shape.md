@@ -124,6 +124,10 @@ Hosts stole 8% from the median storage machine, and the bare exchange took 4.3 a
 **It found a new fault.** From 25 to 67 s after the heal, 80,760 writes were refused with `QUEUE_FULL`, which is half of the returning site's rate. No queue disk then held more than 16 GB, and `queue.max_size` was 28 GiB.
 I suspect that the replay filled some partitions' shares of the log before a checkpoint could trim them. The probable cause was another: [bug 995](bugs/995-catch-up-refuses-local-writes.md).
 
+## The whole shape again, with six threads
+
+The quarter left three questions. Does the whole shape catch up 180 million messages within 300 s with six threads? Are the `QUEUE_FULL` refusals gone with the fix of bug 995? Is the write gap of a storage node's power loss under 1 s?
+
 ## What stands in the way
 
 1. **Errors at 2,150,000/s.** No 10 s above 900,000/s met the limit of 0.01% on these machines, and one at 360,000/s missed it too. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
