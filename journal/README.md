@@ -169,6 +169,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Where it goes after the write path](time-after-the-write-path.md)
 - [The first run of the multi-host script](first-multihost-run.md)
 - [The run in the target's shape](target-shape.md)
+- [400 million records at five sites](full-size-five-sites.md)
 - [One benchmark on several generator machines](distributed-benchmark.md)
 - [A generator that costs its share](generator-share.md)
 - [Auditing by digests that the nodes compute](slot-digests.md)

@@ -57,7 +57,7 @@ The servers wrote 1,214 bytes for each row and replica, and used 25 us of CPU fo
 Faults on real processes, each run once by hand, with no difference in `verify`: two parts over TLS with a storage node and a loader killed, and a dead node that was removed during the load.
 An export after a restore in two parts had the SHA-256 of the original's.
 
-**400 million rows on separate machines have not run.** By arithmetic, 30 minutes are 222,000 rows/s: 270 MB/s into each site, 15 MB/s to the disk of each of 36 nodes, and 1.1 GB/s of WAN traffic in all.
+**400 million rows [took 593 s](full-size-five-sites.md)** on separate machines, from the benchmark's 60 loaders. By arithmetic, 30 minutes are 222,000 rows/s: 270 MB/s into each site, 15 MB/s to the disk of each of 36 nodes, and 1.1 GB/s of WAN traffic in all.
 A loader has at most 60 MiB in flight, which allows 250,000 rows/s at a latency of 0.2 s. Parsing is the first limit, so an import needs five or more parts.
 
 ## What the simulator found
