@@ -128,11 +128,34 @@ I suspect that the replay filled some partitions' shares of the log before a che
 
 The quarter left three questions. Does the whole shape catch up 180 million messages within 300 s with six threads? Are the `QUEUE_FULL` refusals gone with the fix of bug 995? Is the write gap of a storage node's power loss under 1 s?
 
+116 machines had 440 cores, for 39 minutes and 291 core-hours. The storage nodes had 6 cores, and those of the returning site 8. The build was `c6bc20d4`, with `storage.threads = 6`, an `append_interval` of 16 ms and 36 million records.
+The other settings were the first run's. `full-write-rate.toml` ran at 575,000 operations/s, which is 172,000 writes/s, so that the other four sites would write 180 million during the cut.
+I dropped 11 of 51 storage machines and 4 of 20 generators after the probe. Hosts stole 3% from the median storage machine and 26% from the worst, and the bare exchange took 3.6 and 32 ms.
+
+**No answer was wrong, and all ten replicas had the expected digests**, after 286 million commits.
+
+| A storage node is cut off and killed, for 20 s | Failed in the next 5 s | Slowest write at the master, ms | From another site, beyond the round trip | Ready after its start, s |
+| --- | --- | --- | --- | --- |
+| At the busiest site | 0 | 799 | 852 | 27 |
+| At the second | 0 | 815 | 963 | 33 |
+| At the third | 0 | 807 | **1,098** | 47 |
+
+Their data was not on a volume that drops unsynced writes. In three periods of 5 s without a new fault, the slowest remote write took 216 to 631 ms beyond the round trip.
+Around the third return 180,000 requests failed, all at one generator whose own host stole 24%.
+
+**The cut measured a copy, not a replay, by my mistake.** The site was 181 million messages behind. I had kept `queue.retention_size` at 80 GiB, but it counts bytes before compression:
+500 a write, against 280 on disk. So the cut needed 85 GiB, the logs were trimmed from about its 1,000th second on, and all 48 partitions took a copy. The sizing page had the same mistake.
+
+| | Result |
+| --- | --- |
+| Until half of the returning nodes were current; all | 226 s; **338 s**, against the goal of 300. The traffic ended after 315 s. The links' limit is 22 s |
+| The copies | Those whose end I saw took 135 to 305 s. Five partitions of one node were a minute later than all others; its machine was 57% busy, and I did not find the wait |
+| The returning nodes meanwhile | 2.3 to 2.7 of their 8 cores, and 35,000 to 40,000 packets/s, which is beyond where the tunnel saturated before |
+| Failed during the catch-up, from 15 s after the heal | 0.03%, nearly all of them the next row |
+| `QUEUE_FULL` | **45,570 writes** within about 35 s. They began when one node handed its six partitions over for slow disk reads, and hit six generators. That fits a limit of [the fix](bugs/995-catch-up-refuses-local-writes.md): a new leader counted its predecessor's imports. There was none without a handover |
+
 ## What stands in the way
 
-1. **Errors at 2,150,000/s.** No 10 s above 900,000/s met the limit of 0.01% on these machines, and one at 360,000/s missed it too. A node's packets follow its threads and its clients, not its requests, so more nodes with one thread each should do better. That is untested.
+1. **Errors at 2,150,000/s.** In this shape the tunnel saturates. With [150 small nodes](full-size-five-sites.md) it did not, and slow machines caused most of the errors that remained.
 2. **Slow machines hand over late,** and take their partitions back after 15 to 30 s. In the second ramp, one partition's lag still reached 57 s.
-3. **The catch-up** needs 190,000 applies a second on each node. Six threads reach that and three do not, but the whole shape has not run with six.
-
-The full size needs 30 storage nodes a site with one replica: 16 GB each after the load, and 2 GB more after 12 minutes. With 3 cores each, 48 generators and 15 queue nodes, that is 690 cores, or about 300 core-hours for 26 minutes.
-Slow hosts set every phase's time, so start more machines than that and probe them. Its generators must keep their saved state, because a scan without it took seven times as long.
+3. **The catch-up** needs 190,000 applies a second on each node. Six threads reached that in the quarter, and three did not in the whole shape. The whole shape has not replayed with six.
