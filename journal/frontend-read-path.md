@@ -306,3 +306,18 @@ Shares of the storage nodes' CPU time, from one async-profiler run each on a bus
 
 So the largest costs are system calls, and nothing was changed. With 48 connections, a shard's 12 share each round of two messages. A [pause](fence-check.md#cost) made rounds larger, and lowered the rate.
 At saturation, removing all fence checks would still leave the goal of twice 0.2.1's rate per core far away.
+
+## Two runs that disagree
+
+The manual has the last run. The one before it, of an earlier build of 0.3.0 on another idle 32-core machine, had one round for each figure:
+
+| | Earlier: Redis | HTTP | Last, medians: Redis | HTTP |
+| --- | --- | --- | --- | --- |
+| Reads/s, 48 connections | 51,100 | 39,500 | 50,000 | 38,900 |
+| The same from Valkey | 64,700 | | 37,100 | |
+| Reads/s, 1,024 connections | 166,000 | 137,000 | 128,000 | 89,400 |
+| The same for each core | 41,000 | 32,200 | 37,400 | 21,200 |
+| Writes/s, 48 connections | 32,700 | 26,600 | 19,300 | 16,900 |
+
+Valkey fell by as much as the writes did, which suggests a slower host; the last run had 1.4% stolen, and a new script. A regression is not excluded, because the two builds never ran on one machine.
+0.2.1 should have run beside the last one, but the load program did not compile against it.
