@@ -376,9 +376,20 @@ final class Dispatcher {
       call.completeExceptionally(call.createTimeoutFailure());
     } else if (call instanceof ReadCall read && read.connection != null && read.allowsHedge()) {
       sendHedge(read, read.connection, nowNanos);
+    } else if (call instanceof WriteCall write && refusesDelayedWrite(write)) {
+      removeCall(call);
+      call.completeExceptionally(RefusedException.forOverload(OverloadCause.CLIENT_THROTTLE));
     } else {
       sendAttempt(call);
     }
+  }
+
+  /**
+   * O9: a write that has waited for its predecessor (T4) may no longer have time for the queue of
+   * its connection, where it would expire with an unknown outcome.
+   */
+  private boolean refusesDelayedWrite(WriteCall write) {
+    return !write.hasUnresolvedAttempt() && selector.refusesCall(write);
   }
 
   private <T> void completeCall(ClientCall<T> call, Frame reply, Consumer<ClientCall<?>> remover) {
@@ -413,7 +424,9 @@ final class Dispatcher {
     releaseAdmission(call);
     if (call instanceof WriteCall write) {
       WriteCall unblocked = writeOrder.remove(write);
-      if (unblocked != null) {
+      if (unblocked != null && refusesDelayedWrite(unblocked)) {
+        scheduleRetry(unblocked, System.nanoTime()); // It must not end before its predecessor.
+      } else if (unblocked != null) {
         sendBeforeDeadline(unblocked, System.nanoTime());
       }
     }

@@ -121,9 +121,11 @@ final class WriteCall extends ClientCall<WriteResult> {
 
   @Override
   LinealException createTimeoutFailure() {
-    return unresolvedAttemptCount > 0
-        ? new UnknownOutcomeException()
-        : super.createTimeoutFailure();
+    return hasUnresolvedAttempt() ? new UnknownOutcomeException() : super.createTimeoutFailure();
+  }
+
+  boolean hasUnresolvedAttempt() {
+    return unresolvedAttemptCount > 0;
   }
 
   @Override
