@@ -217,8 +217,13 @@ final class Connection {
    * a check, which is too coarse beside an overloaded connection. For any thread.
    */
   long getQueueDelayNanos(Connection other) {
-    boolean usesPrediction = throttle.isOverloaded() || other.throttle.isOverloaded();
+    boolean usesPrediction = isOverloaded() || other.isOverloaded();
     return Math.max(getBacklogNanos(), usesPrediction ? throttle.getPredictedDelayNanos() : 0);
+  }
+
+  /** For any thread. */
+  boolean isOverloaded() {
+    return throttle.isOverloaded();
   }
 
   /** O9: returns true if {@code call} would wait too long for the server. For any thread. */

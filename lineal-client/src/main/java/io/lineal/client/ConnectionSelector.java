@@ -204,12 +204,13 @@ final class ConnectionSelector {
   /**
    * Returns the index in {@code readers} to try first: the standby's if {@code call} allows it and
    * its backlog is shorter. That relieves a leader with a hot key or a slow machine
-   * (journal/scale-out.md).
+   * (journal/scale-out.md). An overloaded standby would refuse it, and hide the leader's overload.
    */
   private static int selectFirstReader(ClientCall<?> call, List<Connection> readers) {
     boolean prefersStandby =
         call.isStandbyAllowed()
             && readers.size() > 1
+            && !readers.get(1).isOverloaded()
             && readers.get(0).getQueueDelayNanos(readers.get(1))
                 > readers.get(1).getQueueDelayNanos(readers.get(0)) + MIN_STANDBY_GAIN_NANOS;
     return prefersStandby ? 1 : 0;
