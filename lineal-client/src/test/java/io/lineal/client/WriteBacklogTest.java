@@ -1,7 +1,9 @@
 package io.lineal.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
@@ -33,6 +35,33 @@ final class WriteBacklogTest extends ScriptedSite {
 
     assumeThat(receivedKeys).as("the writes that were sent before their deadline").isNotEmpty();
     assertThat(refusedKeys).hasSizeGreaterThanOrEqualTo(WRITE_COUNT - 1);
+  }
+
+  @Test
+  void writeThatHasNoTimeLeftAfterItsPredecessorIsNotSent() throws Exception {
+    Duration timeout = Duration.ofSeconds(3);
+    Write write = Write.update(Map.of("name", "x"));
+    CompletableFuture<WriteResult> first =
+        client.writeAsync(KEY, write.withTimeout(Duration.ofSeconds(10)));
+    ScriptedNode.Attempt attempt = leader.takeAttempt();
+    CompletableFuture<WriteResult> second = client.writeAsync(KEY, write.withTimeout(timeout));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    leader.setHandler(next -> next.reply(Status.OK, 2));
+    leader.holdPongs();
+    await().until(() -> isReadRefused(deadlineNanos));
+
+    attempt.reply(Status.OK, 1);
+
+    assertThat(first.join().version()).isEqualTo(1);
+    assertThatThrownBy(second::join).hasCauseInstanceOf(RefusedException.class);
+  }
+
+  private boolean isReadRefused(long deadlineNanos) {
+    Duration timeout = Duration.ofNanos(Math.max(deadlineNanos - System.nanoTime(), 1_000_000));
+    return client
+        .getAsync(KEY, ReadOptions.MONOTONIC.withTimeout(timeout))
+        .handle((record, failure) -> failure != null)
+        .join();
   }
 
   /** Starts all writes in one pass of the I/O thread, and returns the keys of the refused ones. */
