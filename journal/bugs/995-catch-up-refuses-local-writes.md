@@ -12,7 +12,7 @@ Found in [a run on separate machines](../target-shape.md#the-quarter-again-with-
    the cut left 2.5 GB of own writes, and imports added up to 157 MB/s. The run recorded no cause.
 2. A replay paused only for its own site's checkpoint, so it also filled a log that waited for another site's. Only a copy paused at a nearly full log.
 
-**Fix.** `BacklogLimit` subtracts the imports that this leader has applied, since other sites need no space for them. `CatchUpLimiter` pauses a replay's backlog while the log is nearly full. The origins' live traffic is still imported (X7).
+**Fix.** `BacklogLimit` subtracts the imports that this leader has applied, [while another site has no backlog](1025-writes-take-the-space-of-imports.md). `CatchUpLimiter` pauses a replay's backlog while the log is nearly full. The origins' live traffic is still imported (X7).
 
 Sites whose logs are all full must import from each other to trim. So a pause ends after 10 s in which the unsent writes have not become fewer, and the next one starts 40 s later at the earliest.
 

@@ -279,6 +279,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [941](941-empty-node-serves-at-previous-level.md) | A node with an empty disk served at the previous format level | fixed |
 | [960](960-new-write-at-previous-release.md) | A write with an alias or an idempotency key timed out at a node of 0.2.1 | fixed |
 | [995](995-catch-up-refuses-local-writes.md) | A catch-up made its site refuse writes | fixed |
+| [1025](1025-writes-take-the-space-of-imports.md) | Writes after a cut of all sites took the space of the remaining imports | fixed |
 
 ## Leads
 

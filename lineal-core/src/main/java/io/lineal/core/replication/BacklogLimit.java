@@ -2,12 +2,14 @@ package io.lineal.core.replication;
 
 import io.lineal.core.LogLimits;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * an equal share of the queue's space for each site. A backlog is trimmed only once another site
  * has imported it, so sites that had all filled their queues would wait for each other for ever.
  *
- * <p>Imports do not count, because the other sites need no space for them. Those of an earlier
- * leader do, because the log does not record their size.
+ * <p>Imports do not count while a reachable site has no backlog, because that site can always trim,
+ * and so import this log. Otherwise they do, or new writes would take the space that the remaining
+ * imports need. Those of an earlier leader always count, because the log does not record their
+ * size.
  */
 final class BacklogLimit {
   /** A site that lacks only the mutations of the last one or two of these is current. */
@@ -44,8 +48,9 @@ final class BacklogLimit {
   private long sampledImportBytes;
   private @Nullable Start start;
   private long limitBytes = Long.MAX_VALUE;
-  private long olderMarkSequence;
-  private long newerMarkSequence;
+  private SequenceVector olderMarks = new SequenceVector();
+  private SequenceVector newerMarks = new SequenceVector();
+  private boolean excludesImports;
   private long markNanos;
   private long searchNanos;
   private boolean searching;
@@ -64,14 +69,22 @@ final class BacklogLimit {
     return start != null
         && replica.state().getProgress().loggedBytes()
                 - start.loggedBytes()
-                - countImportBytesSince(start.loggedBytes())
+                - (excludesImports ? countImportBytesSince(start.loggedBytes()) : 0)
                 + (replica.state().getPosition() - start.position()) * headerBytes
             >= limitBytes;
   }
 
   /** Returns true if one other site has all but the latest mutations of this one. */
   boolean isExportCurrent(long importedSequence) {
-    return importedSequence >= olderMarkSequence;
+    return importedSequence >= olderMarks.get(runtime.getSite());
+  }
+
+  /** Returns true if this site or another of {@code sites} is current with {@code origin}. */
+  private boolean hasNoBacklog(RemoteSite origin, List<RemoteSite> sites) {
+    long sequence = olderMarks.get(origin.getSite());
+    return replica.state().getProgress().cursor().covers(origin.getSite(), sequence)
+        || sites.stream()
+            .anyMatch(site -> !site.equals(origin) && site.hasApplied(origin.getSite(), sequence));
   }
 
   /** Returns a lower bound. */
@@ -97,15 +110,17 @@ final class BacklogLimit {
    * Finds the backlog's start if no other site is current, and the log is large enough to matter.
    *
    * @param importedSequence the highest sequence of this site that one other site has
+   * @param importers the sites whose checkpoint allows a trim
    * @param storedBytes the size of the whole log
    */
-  void tick(long importedSequence, int siteCount, long storedBytes) {
+  void tick(long importedSequence, List<RemoteSite> importers, int siteCount, long storedBytes) {
     limitBytes = computeLimitBytes(siteCount);
     sampleImports(storedBytes);
     if (runtime.hasReached(markNanos + MARK_INTERVAL_NANOS)) {
       markNanos = runtime.getNanos();
-      olderMarkSequence = newerMarkSequence;
-      newerMarkSequence = replica.state().getProgress().cursor().get(runtime.getSite());
+      olderMarks = newerMarks;
+      newerMarks = replica.state().getProgress().cursor().copy();
+      importers.forEach(site -> newerMarks.set(site.getSite(), site.getLastSequence()));
     }
     if (isExportCurrent(importedSequence) || storedBytes < limitBytes / 2) {
       if (start != null) {
@@ -113,7 +128,11 @@ final class BacklogLimit {
         commitLog.addBarrier(() -> {});
       }
       start = null;
-    } else if ((start == null || start.importedSequence() != importedSequence)
+      return;
+    }
+    excludesImports =
+        importers.stream().anyMatch(site -> site.isReachable() && hasNoBacklog(site, importers));
+    if ((start == null || start.importedSequence() != importedSequence)
         && !searching
         && runtime.hasReached(searchNanos + SEARCH_INTERVAL_NANOS)) {
       findStart(importedSequence);

@@ -173,10 +173,11 @@ final class LogTrimmer {
   }
 
   void tick() {
-    long importedSequence = findImportedSequence();
+    List<RemoteSite> importers = listCheckpointingSites(replica.state().getMembership());
+    long importedSequence = findImportedSequence(importers);
     commitLog.setExportedSequence(
         Math.min(importedSequence, commitLog.getAppended().get(runtime.getSite())));
-    backlogLimit.tick(importedSequence, sites.size() + 1, computeStoredBytes());
+    backlogLimit.tick(importedSequence, importers, sites.size() + 1, computeStoredBytes());
     catchUpLimiter.tick(
         needsCatchUpPause(),
         backlogLimit.isExportCurrent(importedSequence)
@@ -295,12 +296,12 @@ final class LogTrimmer {
   }
 
   /**
-   * Returns the highest sequence of this site that a site of {@link #listCheckpointingSites} has. A
-   * leader that has heard none takes the one that its predecessor has logged.
+   * Returns the highest sequence of this site that one of {@code importers} has. A leader that has
+   * heard none takes the one that its predecessor has logged.
    */
-  private long findImportedSequence() {
+  private long findImportedSequence(List<RemoteSite> importers) {
     long sequence =
-        listCheckpointingSites(replica.state().getMembership()).stream()
+        importers.stream()
             .mapToLong(site -> site.getStatus().cursor().get(runtime.getSite()))
             .max()
             .orElse(Long.MAX_VALUE);
