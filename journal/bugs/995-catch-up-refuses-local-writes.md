@@ -24,7 +24,7 @@ Sites whose logs are all full must import from each other to trim. So a pause en
 
 **Cost.** Sites that are all nearly full at a heal start to recover 10 s later. A catch-up whose log is nearly full advances at the speed of the site's export.
 
-**Limits.** A new leader counts its predecessor's imports. Live traffic alone can still fill a log whose export lasts long enough. Disks that hold less than `queue.max_size` still fill, because their reserve is for imports. The run on separate machines was not repeated.
+**Limits.** A new leader counts its predecessor's imports ([bug 1026](1026-new-leader-counts-earlier-imports.md)). Live traffic alone can still fill a log whose export lasts long enough. Disks that hold less than `queue.max_size` still fill, because their reserve is for imports. The run on separate machines was not repeated.
 
 **Tests.** `ReturningSiteScenarioTest`. Before the fix, `importsDoNotCountTowardsTheBacklogLimit` and `catchUpPausesBeforeTheLogIsFull` got `QUEUE_FULL`. In the latter the log now peaks at 95% of its limit. Without the pause's timeout, `sitesWithFullLogsDoNotWaitForEachOther` fails.
 

@@ -36,6 +36,7 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
 | [940](940-incomplete-leader-awaits-clocks.md) | An incomplete leader does not serve its own expiring records during a cut | open |
+| [1026](1026-new-leader-counts-earlier-imports.md) | A handover during a catch-up makes the site refuse writes | open |
 
 ## Fixed, refuted or not reproduced
 

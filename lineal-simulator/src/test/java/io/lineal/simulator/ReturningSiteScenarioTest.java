@@ -11,6 +11,7 @@ import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * S4, X6: after a cut, site 0 imports faster than it exports. Its imports lie behind its unsent
@@ -37,6 +38,29 @@ class ReturningSiteScenarioTest extends ScriptedScenario {
 
     assertThat(submitSmallUpdates()).containsOnly(Status.OK);
     liveness.checkConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1026: the log does not record the size of its imports",
+      withExceptions = AssertionError.class)
+  void importsOfAnEarlierLeaderDoNotCountTowardsTheBacklogLimit() {
+    cluster.getLog(0).setCapacityBytes(3 * 200 * VALUE_BYTES);
+
+    List<Status> statuses = runSetUp(this::submitUpdatesAfterAHandover);
+
+    assertThat(statuses).doesNotContain(Status.QUEUE_FULL);
+  }
+
+  private List<Status> submitUpdatesAfterAHandover() {
+    writeDuringCut(/* ownWriteCount= */ 150, /* remoteWriteCount= */ 250);
+    environment.loop.runFor(3 * SECOND);
+    Node leader = cluster.selectLeader(0);
+    leader.stop(() -> {});
+    waitUntil(
+        () ->
+            cluster.getNodes(0).stream().anyMatch(node -> !node.equals(leader) && node.isLeader()));
+    return submitSmallUpdates();
   }
 
   @Test
