@@ -1,7 +1,7 @@
 # A fourth independent check of 0.3.0
 
 A model tester who wrote none of the code recorded what clients sent and got under faults, and checked those histories against the promises. The scripts are not in the repository.
-The load average was 100 to 300 on 32 cores, so no run judges a latency or a write gap.
+The load average was 100 to 300 on 32 cores, and up to 900 in the last check, so no run judges a latency or a write gap.
 
 ## Promises
 
@@ -34,7 +34,7 @@ Each history has Java, HTTP, Redis and both SDKs, moves, and a cache of 8 MiB, w
 | `slow-network` | 5 | Queue nodes sleep 1 to 6 ms before each send, and 10,000 reads a second at each site make the shards work in cycles |
 | `takeover` | 5 | A site is cut off link by link, killed and taken over, while the survivors have further faults |
 | `queue-groups` | 3 | Empty and old queue disks, a power loss, and purges |
-| `full-logs` | 3 | Three cuts of 25 to 35 s with small logs |
+| `full-logs` | 3 | Three cuts of 25 to 35 s with small logs. In the last check also power losses |
 
 A power loss shuts the site's ext4 down without flushing its journal. A preloaded library also logs the queue's direct writes until their sync, and all or a random half of those blocks are then undone. The stores' unsynced direct writes survive.
 In `bulk-load` and `slow-network`, a Java agent counts the paths that the run is for, and too few fail it.
@@ -52,22 +52,41 @@ In `bulk-load` and `slow-network`, a Java agent counts the paths that the run is
 
 None had a violation. Up to 251 SDK calls of a run ended over 1 s after their timeout. The Python SDK's handshakes (below) can cause that; I attribute the others to the overloaded machine, without proof.
 
-`lineal check` passed at five sites with new seeds: `aliases`, `alias-takeover` and `idempotency` at 764f0600, `idempotency-takeover` at a464eded, and `feed-takeover` and `interrupted-takeover` at b54e680c.
+`lineal check` passed at five sites with new seeds: `aliases`, `alias-takeover` and `idempotency` at 764f0600, `idempotency-takeover` at a464eded, `feed-takeover` and `interrupted-takeover` at b54e680c, and `key-rotation` at 1a642713.
 
 | Commit | Simulator seeds | Failed |
 | --- | --- | --- |
 | 764f0600 | 3,000, and 600 with keys and takeovers at five sites | One, bug 940 |
 | a464eded | 3,000 | None |
+| b54e680c | 5,000, and 2,000 with expiry, keys and purges. A first attempt at the 5,000 ended at my own timeout, without a result | One, bug 940 |
+
+## The last check
+
+All ten runs at 50a2ab73, with new seeds, four at a time, took 867 s. Together with other work they exhausted the machine's memory for about three minutes. **Seven passed, and no history had a lost write or a wrong answer.**
+
+| Run | Faults | Calls | Result |
+| --- | --- | --- | --- |
+| `slow-network` | 17 | 439,665 | Passed |
+| `takeover` | 11 | 263,900 | Passed |
+| `full-logs` | 11 | 152,963 | Passed, with 243 cleaned segments, 51 paused turns of a catch-up and 5 refusals with `QUEUE_FULL` |
+| `queue-groups` | 13 | 101,202 | Passed |
+| `bulk-load` | 15 | 272,836 | **Missed a time limit.** No violation, with 111 cleaned segments and 18 unsynced queue blocks lost |
+| `secure` | 11 | 213,561 | **Missed a time limit.** No violation; 9,192 records were restored |
+| `aliases`, `alias-takeover`, `idempotency` | | 615,058 | Passed |
+| Simulator, 2,000 seeds | | | **Seed 141301325 failed**, by bug 940 |
+
+In both late runs, feeds threw their documented error after two minutes without an answer: during the memory shortage, and after the restart of all nodes, when a site needed up to two minutes to serve again.
+The feeds then resumed from their positions, and were complete. Up to 882 SDK calls of a run were late. Neither run was repeated.
 
 ## Finds
 
 | Find | State |
 | --- | --- |
-| A node that starts on an empty disk serves at the previous format level. SDK writes fail with `upgrade_not_finalized`, and `HSET` changes a string | [Bug 941](bugs/941-empty-node-serves-at-previous-level.md) |
-| With imports by reference, a site that restarts during a cut times out requests for its own expiring records. Simulator seed 41000435 | [Bug 940](bugs/940-incomplete-leader-awaits-clocks.md), open |
+| A node that starts on an empty disk serves at the previous format level. SDK writes fail with `upgrade_not_finalized`, and `HSET` changes a string | [Bug 941](bugs/941-empty-node-serves-at-previous-level.md), fixed in 47531ff4. Its reproduction then passed, and the last check had no such refusal |
+| With imports by reference, a site that restarts during a cut times out requests for its own expiring records. Three of 15,600 simulator seeds, each traced to the same wait | [Bug 940](bugs/940-incomplete-leader-awaits-clocks.md), open |
 | The Python SDK gives the connect, the TLS handshake and the response an attempt's whole time each. Against a mock with a slow handshake, a timeout of 2 s took 4.8 s | Documented |
 
-No history shows bug 941 as a violation: refusals are always allowed, and no key gets both string and hash commands. It was found in the counts of refusals by cause.
+No history showed bug 941 as a violation: refusals are always allowed, and no key gets both string and hash commands. It was found in the counts of refusals by cause, and such a refusal now fails a run.
 
 ## Can the checks fail?
 
@@ -93,6 +112,7 @@ My wrong guess was a violation in the first history, whose scans of single repli
 
 - Time limits and availability: P14, P16, P20, P22, P27 and F6. SDK calls at a cut-off site were checked for their answers, and only counted by outcome.
 - Wrong clocks, full and slow disks, node changes, drains, rebuilds and upgrades on processes. The simulator has most of them.
-- Rotation of master keys, restores to a time, key prefixes, quotas and the audit log.
+- The changes after 50a2ab73, and the deletion of a journal's surplus spares, which no counter showed.
+- Restores to a time, key prefixes, quotas and the audit log.
 - A feed in parts, the SDKs' `modify` and `scan`, and a record with several aliases.
 - No fault was planted in the alias protocol or the encryption. Their checks saw only altered histories and unencrypted clusters.

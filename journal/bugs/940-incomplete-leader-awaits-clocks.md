@@ -2,7 +2,7 @@
 
 State: open
 
-Found by a model tester, with simulator seed 41000435 at 764f0600. It needs a log that an earlier release wrote by reference.
+Found by a model tester, with simulator seed 41000435 at 764f0600. Three of 15,600 seeds failed by it, as `mastered key not readable`. It needs a log that an earlier release wrote by reference.
 
 **How it shows.** All replicas of a partition at a site restart during a cut, and lack imports. The operator confirms the site. Its own records are then served (B5), except those with an expiry time:
 their requests time out until the cut ends. No answer is wrong.
