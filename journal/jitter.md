@@ -72,6 +72,41 @@ I suspect that a generator near its own limit lets the queue run empty, so that 
 
 **The other price is the onset.** For the first 3 s of an overload, accepted requests wait for up to half of their timeout instead of a quarter. Nothing can tell those seconds from a machine that is slow for a while.
 
+## The second detector
+
+The rules above refused too much and too little. A model with two shards, 4 or 16 clients, the limit of 65,536 calls and the choice of the standby showed three faults:
+
+| Fault | Change |
+| --- | --- |
+| A queue of 2 s started an overload, which refused that whole queue. A slow host thus lost up to 0.8 s of requests that would all have succeeded | An overload starts only after half as many calls have been refused anyway. If the calls have not become more frequent, the queue must also be 5 s old |
+| `maxInFlightRequests` held the queue below 250 ms, so no overload started | Its refusals count too |
+| An excess under a tenth ended the overload, and the target delay doubled by a threshold that doubled with it | It ends when the refused fraction is below that of the pongs with a short queue. The target grows by 40 ms at most |
+
+The model's cells have the p99 in ms from 4 s after the step, and the percentage refused below the capacity. There, the capacity varies by 10 to 30% over 0.3 to 3 s, and pauses last up to 300 ms.
+
+| Rule | 1.5; 2; 10 times the capacity | Refused at a mean load of 60; 80; 80; 85; 85% |
+| --- | --- | --- |
+| No overload: only the limits of 40% and 65,536 | 543; 546; 1,104 | 0.45; 0.62; 3.9; 1.8; 0.09 |
+| The first detector | 543; 546; 47 | 0.46; 0.81; 4.5; 2.3; 0.12 |
+| Start after refusals, and resume at 100 ms | 31; 34; 47 | 0.59; 1.14; 5.0; 2.7; 0.29 |
+| And 5 s without a surge; no resumption | 31; 34; 47 | 0.49; 0.73; 4.3; 2.1; 0.12 |
+| **And resume at 250 ms** | 31; 34; 47 | 0.49; 0.90; 4.5; 2.2; 0.12 |
+
+**So the refusals on slow hosts did not fall.** At least two thirds of them occur with no detector at all: the host serves less than is offered for longer than a timeout allows.
+The gain is in a single slowdown that fits the queue, which now refuses nothing (`QueueThrottleTest`). The runs on separate machines were not repeated.
+
+Real runs then found what the model lacked:
+
+- Without the resumption, a saturated generator ended its overload every few seconds, and each new onset gave unknown outcomes. Resuming by the predicted delay latched at 120 ms of added network delay, so it uses the age of a ping.
+- A write waits in the client for an earlier one to its key (T4), and then again in the socket. Two waits of 0.8 s gave 4% unknown outcomes in a flood over 50,000 keys. Such a write is now judged again before it is sent.
+  I first blamed the calls that wait for a full output buffer. They now count too, but my one trace had none.
+- At 2.7 times the capacity, 20% of the `ANY` reads were served and 60% of the others, with a p99 of 257 ms. That fits one overloaded connection which got all `ANY` reads, so that the other refused nothing and kept a long queue. No read now goes to an overloaded standby.
+
+Not fixed:
+
+- The onset lasts until the queue is full and half as many are refused: about 3 s at 1.5 times the capacity, and 10 s or more below 1.15. A flood of 1 MB reads admits seconds of work before the first pong, and is refused whole for up to 4 s.
+- On a new connection to a stalled node, the prediction rests on a few requests. It reached 58 s, which refuses calls at a backlog of 150 ms.
+
 ## Slow nodes
 
 A handover gains the stall, and costs the peers the added load. With two nodes a site, it doubled the load of a node that then lost CPU time itself.

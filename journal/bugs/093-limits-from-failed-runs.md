@@ -1,6 +1,6 @@
 # 93. Limits that were documented after failed runs
 
-State: open
+State: partly fixed; the rest is a limit
 
 Fault checks found these cases, and the manual then listed them as limits. Only the failure of the writer in the second is fixed.
 They depend on cold JVMs, busy CPUs or slow disks, so the tests that are expected to fail are simulations.
@@ -26,6 +26,11 @@ With a backlog of 1,000 and five local writes a second as well, no write had an 
 
 At a load average of 150, `CheckSiteChangesTest` failed once with 13 violations of P28. In the three that it printed, inserts at a site that had restarted 0.1 s earlier were refused as `OVERLOADED` after 250 ms, during a change of their prefix.
 That is probably this case: a forwarded write counts in its window until the cold site has applied it. The history did not have the cause of the refusals, and now has.
+
+The three ended within 0.1 ms of each other, as when a `CallQueue` finds an overload. It found one in any queue of 400 ms that did not shrink, which a fixed number of callers produces at a slow stage.
+The queue must now grow, for three intervals (`CallQueueTest.queueOfConstantLengthCausesNoRefusal`). The failure of the check was not reproduced, so this cause is inferred.
+
+The timeouts remain as a limit, which the figures above measure: they begin between 2 and 5 ms for a change, where a real node takes about 14 us.
 
 ## An added site, and a rolling restart
 

@@ -1,6 +1,6 @@
 # 94. Slow successors and slow failovers
 
-State: open
+State: a measured limit
 
 The simulator and fault checks found these cases. Only the first is still open.
 
@@ -20,3 +20,5 @@ By H2, the second slow leader in a row takes the load for the cause. A fix must 
 
 No policy can pass both tests. In each, the successor's disk is slow by the same fault, and the predecessor's is healthy and passes its probe. They differ only in what a second handover would find, and one test requires
 that handover within 60 s while the other forbids it for 120 s. Both models are real: a disk with burst credits passes a probe and is slow under a leader. The leader goes on serving meanwhile, and nothing is lost.
+
+When that scenario ran once for 605 s instead of 60, the recovered predecessor led again. That run took 68 s on a loaded machine, so it is not among the tests.

@@ -1,6 +1,6 @@
 # 95. Unknown outcomes under overload, and disk use beyond its limits
 
-State: partly fixed
+State: partly fixed; the rest is a limit
 
 The journal and the manual list these cases.
 
@@ -48,3 +48,13 @@ The dispatcher sends waiting calls by their index in `CallTable`, and new calls 
 
 It would not help the writes that expire in the sockets' buffers (`WriteBacklogTest.writesThatExpireInTheSocketAreRefused` is expected to fail). The node drops each and says so, but only after the deadline, at which the call must end.
 Until then the client cannot tell it from a write that the node has just read. Not built: waiting beyond the timeout, which breaks its promise, and a window of unread writes, which would only lower the number and would slow every burst.
+
+**The limit, measured.** The largest burst that a client admits by default, 28,000 writes of 2 KB, went to two shards on an idle machine:
+
+| Timeout | Done; refused; unknown |
+| --- | --- |
+| 2 s, three times; 1 s; 0.5 s | All done, within 453 ms |
+| 0.3 s | 13,954; 3,850; 10,196 |
+| 0.1 s | 0; 1,212; 26,788 |
+
+A write that had [waited for its predecessor](../jitter.md#the-second-detector) also expired in the socket. It is now refused.

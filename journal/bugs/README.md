@@ -19,9 +19,9 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [87](087-redis-resend-and-incr-on-hash.md) | A Redis client's resend is a second write, and INCR changes a hash | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [90](090-recoveries-that-never-end.md) | Rebuilds and takeovers that never end | partly fixed |
 | [92](092-waits-and-needless-copies.md) | Long waits and needless copies | partly fixed |
-| [93](093-limits-from-failed-runs.md) | Limits that were documented after failed runs | open |
-| [94](094-slow-failovers-and-successors.md) | Slow successors and slow failovers | open |
-| [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | partly fixed |
+| [93](093-limits-from-failed-runs.md) | Limits that were documented after failed runs | partly fixed; the rest is a limit |
+| [94](094-slow-failovers-and-successors.md) | Slow successors and slow failovers | a measured limit |
+| [95](095-overload-and-disk-limits.md) | Unknown outcomes under overload, and disk use beyond its limits | partly fixed; the rest is a limit |
 | [96](096-contradicting-message-stops-replica.md) | A peer message that contradicts a replica's state stops it | partly fixed |
 | [97](097-security-limits.md) | Limits of the security model | partly fixed |
 | [103](103-suspect-spreads-altered-record.md) | A suspect that leads spreads its altered record | partly fixed |
