@@ -99,7 +99,7 @@ Real runs then found what the model lacked:
 
 - Without the resumption, a saturated generator ended its overload every few seconds, and each new onset gave unknown outcomes. Resuming by the predicted delay latched at 120 ms of added network delay, so it uses the age of a ping.
 - A write waits in the client for an earlier one to its key (T4), and then again in the socket. Two waits of 0.8 s gave 4% unknown outcomes in a flood over 50,000 keys. Such a write is now judged again before it is sent.
-  I first blamed the calls that wait for a full output buffer. They now count too, but my one trace had none.
+  I first blamed the calls that wait for a full output buffer. They now count too, but my one trace had none. A model tester showed that this count stayed high if those calls expired, which refused all calls for ever. It is now cleared when the buffer has room.
 - At 2.7 times the capacity, 20% of the `ANY` reads were served and 60% of the others, with a p99 of 257 ms. That fits one overloaded connection which got all `ANY` reads, so that the other refused nothing and kept a long queue. No read now goes to an overloaded standby.
 
 Not fixed:

@@ -425,6 +425,7 @@ final class Connection {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
       if (context.channel().isWritable()) {
+        throttle.clearUnsentRequests();
         listener.onUsabilityChanged();
       }
     }

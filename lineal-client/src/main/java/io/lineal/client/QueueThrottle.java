@@ -91,9 +91,14 @@ final class QueueThrottle {
     predictDelay();
   }
 
+  /** Runs when the output has room. The waiting calls may have expired, so that none is sent. */
+  void clearUnsentRequests() {
+    unsentCount = 0;
+    predictDelay();
+  }
+
   void countRequest() {
     sentCount++;
-    unsentCount = 0;
     // A prediction after each request would favour those that come first in every batch.
     if (detector.isOverloaded()
         && (double) (sentCount - pingedCount) * busyNanos > PREDICTION_STEP_NANOS * servedCount) {

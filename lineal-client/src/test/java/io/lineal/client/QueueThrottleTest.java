@@ -126,6 +126,8 @@ class QueueThrottleTest {
       throttle.countUnsentRequest();
     }
     assertThat(throttle.refusesCall(backlogNanos, deadlineNanos)).isTrue();
+    throttle.clearUnsentRequests();
+    assertThat(throttle.refusesCall(backlogNanos, deadlineNanos)).isFalse();
   }
 
   @Test
