@@ -20,7 +20,7 @@ Work waits in three places, and each has one mechanism.
 Limits on memory remain, as a last resort. They are pooled per shard (`SharedPool`), with a guaranteed part for each leader.
 
 Every queue follows one rule. A burst cannot be told from the start of an overload, so it is admitted. Only when requests keep arriving behind a queue that advances too slowly does the queue become short.
-**The price is the onset:** for the first second or two of an overload, accepted requests wait up to about 0.5 s. [Jitter](jitter.md) has since made the client's onset longer.
+**The price is the onset:** for the first second or two of an overload, accepted requests wait up to about 0.5 s. [Jitter](jitter.md#the-second-detector) has since made the client's onset longer.
 
 ## Sharing the thread
 
@@ -32,7 +32,7 @@ Every queue follows one rule. A burst cannot be told from the start of an overlo
 | The client keeps a window | Not built. Whatever comes first in each batch takes it, so writes would starve |
 | **The client refuses at random, by the predicted delay** | Built. My first version updated that prediction after each request. At ten times capacity in a model, the second half of each batch then got 44% instead of 50% |
 
-I first charged a write 8 us. A pass then admitted 140 writes and applied 128, so the backlog formed behind the scheduler, and the other client's reads had a median of 5 ms. The charge is now 16 us.
+I first charged a write 8 us. A pass then admitted 140 writes and applied 128, so the backlog formed behind the scheduler, and the other client's reads had a median of 5 ms. The charge became 16 us, and [later](#a-shorter-pass-beside-a-flood) 64.
 
 The throttle first took any gap above 100 ms between two pongs for a pause. With 1 MB reads, pongs are seconds apart, so it overestimated the rate, and the reader alternated between a flood and 3 s of refusals. It now subtracts only silence.
 
@@ -67,6 +67,23 @@ A later run, of d24ec6af, was undisturbed. Its figures are in [the manual](../do
   I suspect the flood's seals and acknowledgements, which run outside the turns, but took no profile.
 - The pipelines got 85% of the slower control, against a goal of 90%, and 27 unknown outcomes a second.
 - With 16 partitions, on the shared machine at a load average of 180, `lineal bench --fault read-large-records` passed. `--fault flood-writes` failed twice. In the second run no request failed, but the read p99 went from 11 to 29 ms.
+
+### A shorter pass beside a flood
+
+By the thread's CPU clock, a pass beside a flood took 1.7 ms on average, and one in 36 over 4 ms. No single task explained that: the turns and the applies took a third each. A read waits for about three passes.
+One run on the idle machine switched the settings every 5 s, in this order. The other client's p99s alone were 2.2, 2.4 and 10.7 ms.
+
+| Charge of a write, us; applies per task | Its `ANY`, `LATEST` and write p99, ms | The flood's rate, thousands |
+| --- | --- | --- |
+| 16; 128 | 8.7, 16.6, 35 | 159 |
+| 32; 128 | 7.1, 10.8, 22 | 175 |
+| **64; 128** | 6.1, 9.3, 20 | 185 |
+| 32; 64 | 5.7, 8.3, 23 | 173 |
+| 64; 64 | 5.2, 8.2, 26 | 151 |
+| 128; 32 | 3.6, 5.2, 19 | 183 |
+| 16; 128 again | 6.4, 10.4, 26 | 175 |
+
+The first and last rows show how much the JVM's warming adds. I did not take the best row, because I had not measured what shorter applies cost a catch-up. Nor did I measure the clients' share of a pass during one with the higher charge.
 
 ## Redis pipelines
 
@@ -116,6 +133,30 @@ A rate limit is a token bucket for each node, not for the cluster: that needs no
 ## What remains
 
 - `AppendBudget`, the hot-key queues and `LogSpaceLimiter` are still limits of their own. They feed the same `CallQueue`.
+  Beyond `ForwardLimiter` and `LoadLimiter`, a survey of the limiters' stated purposes found none to delete. Each bounds something that the three mechanisms do not measure: memory, log space, a standby's lag, imports or a link.
 - A standby's disk reads have a fixed limit of 10,000.
 - The HTTP and Redis writes of a node count as one client in a `CallQueue`, and `PipelineWindow` orders by age, not by identity.
 - A client of release 0.2 gets the fair shares, but keeps its own long queue.
+
+## The goals, row by row
+
+These are single runs on an idle 32-core machine, unless a row says otherwise. Latencies are p99 in ms, of `ANY` reads, `LATEST` reads and writes.
+Some commits were measured before a rebase: `1e245c28` became `f81607ad`, and `343e250f` became `de94c7a0`.
+
+| Case | Required | Measured | Commit | Verdict, and why |
+| --- | --- | --- | --- | --- |
+| Another client floods writes | At most double, or under 10 ms; none refused | 2.8, 3.0, 10.6 alone; 6.1, 8.6, 20.0 beside it; none refused | `343e250f` | Met, narrowly |
+| Another client reads 1 MB records | The same | 2.2, 2.5, 10.7 alone; 4.3, 5.2, 12.3 beside it; none refused | `343e250f` | Met. The reader itself got 241 a second, because the period included its [onset](jitter.md#the-second-detector) |
+| 1,000 Redis pipelines | 90% of the normal rate | 83,000/s, or 75% of the slower control; 24 unknown a second | `343e250f` | **Missed**, and below the 85% of `d24ec6af` on another host. Whether the higher charge of a write caused that was not measured. Tried: no window (2%), a fixed margin (60%), a measured one. 200,000 commands exceed a timeout's work, and a profile on the shared machine put a refusal at about a quarter of a write |
+| 1.5 to 10 times the capacity | 90% goodput; 100 ms; under 0.1% unknown | At 2 and 2.7 times: up to 237 to 440 ms. Only writes, at 1.4 times: 4% unknown | `343e250f` | **Missed** on that commit. `fee6ebdf` changes [both causes](jitter.md#the-second-detector), and has no figure yet |
+| The shared disk slows at 1,000,000/s | Reads stay within their limits; writes are normal 5 s after the disk | Not run at that rate. At 60,000/s on the shared machine, half of the disk's rate failed nothing, and a quarter gave 16,744 timeouts and 7 failovers | [Above](#a-slow-disk) | **Missed.** Three designs are listed there. One batch then takes over 2 s, before any slow sample |
+| Writes beyond the shared disk, at five sites | Under 0.1% unknown | 0 unknown and 96,446 refused, at three sites on the shared machine | [Above](#a-slow-disk) | Met at three sites; not run at five |
+| A node dies and returns, with data four times the cache | None refused from 2 s after the kill; at most three times the control | None refused at all. Control 2.3, 2.9, 11; from 2 s after the kill 6.6, 12.4, 19; at the return 326, 336, 348 | `92f5dbcd`, with the first detector | Refusals: met in that run. One of `982ccde9` had 79,121, and one of `1e245c28` on a disturbed host 2.3 million. **Latency: missed.** See below |
+| One node is slow | At most twice the control within 30 s; no flapping | Local reads 7.1 and 6.0 with pauses, 6.7 and 5.8 with half the CPU; no flapping. On the shared machine | [Slow machines](slow-machines.md#measurements) | Met there, and not repeated. On separate machines, slow nodes [left late](target-shape.md#what-stands-in-the-way) |
+| Load alone, or a slow shared queue | No handover; no failed readiness | 0 handovers; 0 of 328 probes. On the shared machine | The same | Met there. A ramp to saturation on separate machines still had 7 failovers |
+
+**The return's tail is not the handover,** as I had assumed. Second by second, the survivor's two shards were 92 to 98% busy before the other node had replayed anything.
+The 380 ms came in the 4 s of that replay, in which the survivor also pushes the backlog, and shares the machine with the returning node's shards and compilers. The handover itself had one second of 12, 73 ms.
+Hot keys for the standby, more disk reads in flight and a warm-up of the JVM [were tried](warm-standbys.md). None gives the survivor spare CPU time. A slower replay was not tried.
+
+The main job's cost per core was not measured apart for these changes.

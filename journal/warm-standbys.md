@@ -57,7 +57,7 @@ Most of the remaining refusals were [the client's](jitter.md). One run of each b
 | 982ccde9, on another host | 3.1 | 127; 0 | 5.2 | 590; 79,121 |
 
 The kill now costs no request. **The return still misses its goal.** In the last run, `client_throttle` refused from 9 to 13 s after the restart, which is about when the partitions go back.
-I suspect the cold JVM, which gets all of its partitions at once.
+I suspected the cold JVM, which gets all of its partitions at once. A [later trace](admission.md#the-goals-row-by-row) showed a saturated survivor instead.
 
 A denser sample gains little. At 100,000 operations/s with 400,000 records and caches of 200 MiB, the survivor's disk reads show how cold it is. These are MB/s, in one run each on a loaded machine:
 
