@@ -141,14 +141,17 @@ A rate limit is a token bucket for each node, not for the cluster: that needs no
 ## The goals, row by row
 
 These are single runs on an idle 32-core machine, unless a row says otherwise. Latencies are p99 in ms, of `ANY` reads, `LATEST` reads and writes.
-Some commits were measured before a rebase: `1e245c28` became `f81607ad`, and `343e250f` became `de94c7a0`.
+Some commits were measured before a rebase: `1e245c28` became `f81607ad`, `343e250f` became `de94c7a0`, and `a92965a2` has the changes of `fee6ebdf`. The fix in `f43b9b06` followed it.
 
 | Case | Required | Measured | Commit | Verdict, and why |
 | --- | --- | --- | --- | --- |
-| Another client floods writes | At most double, or under 10 ms; none refused | 2.8, 3.0, 10.6 alone; 6.1, 8.6, 20.0 beside it; none refused | `343e250f` | Met, narrowly |
+| Another client floods writes | At most double, or under 10 ms; none refused | 3.0, 3.3, 11.7 alone; 5.5, 8.4, 20.6 beside it; none refused | `a92965a2` | Met, narrowly, and also on `343e250f` |
 | Another client reads 1 MB records | The same | 2.2, 2.5, 10.7 alone; 4.3, 5.2, 12.3 beside it; none refused | `343e250f` | Met. The reader itself got 241 a second, because the period included its [onset](jitter.md#the-second-detector) |
-| 1,000 Redis pipelines | 90% of the normal rate | 83,000/s, or 75% of the slower control; 24 unknown a second | `343e250f` | **Missed**, and below the 85% of `d24ec6af` on another host. Whether the higher charge of a write caused that was not measured. Tried: no window (2%), a fixed margin (60%), a measured one. 200,000 commands exceed a timeout's work, and a profile on the shared machine put a refusal at about a quarter of a write |
-| 1.5 to 10 times the capacity | 90% goodput; 100 ms; under 0.1% unknown | At 2 and 2.7 times: up to 237 to 440 ms. Only writes, at 1.4 times: 4% unknown | `343e250f` | **Missed** on that commit. `fee6ebdf` changes [both causes](jitter.md#the-second-detector), and has no figure yet |
+| 1,000 Redis pipelines | 90% of the normal rate | 102,000/s, or 98% of the slower control; 28 unknown a second | `a92965a2` | **Met in one run of two:** `343e250f` had 75%, and `d24ec6af` 85%. No change for this case lies between the two runs, and the difference is unexplained. Tried: no window (2%), a fixed margin (60%), a measured one. 200,000 commands exceed a timeout's work, and a profile on the shared machine put a refusal at about a quarter of a write |
+| 1.7 and 2.3 times the capacity, from 4 clients | 90% goodput; 100 ms; under 0.1% unknown | 801,000 and 887,000/s, against 839,000 at 1.15 times; writes 56,000 and 61,000 against 57,000. Latency 62, 66, 77 and 43, 45, 53. None unknown | `a92965a2` | Met after the onset, which had 672 ms |
+| 3.4 and 10 times, from 18 clients | The same | 704,000 and 657,000/s; writes 49,000 and 44,000. Latency 56, 59, 66 and 68, 69, 76. None unknown | `a92965a2` | Latency met, after an onset of 1.3 s. **Goodput missed:** 84 and 78% of 839,000. The capacity with 18 clients was not measured, so their smaller batches and the throttle were not told apart |
+| Only writes, at 7 times | The same | 273,000/s, against 280,000 at 1.07 times; 82 ms; none unknown | `a92965a2` | Met |
+| Below 1.5 times | No goal | 350, 369, 401 at 1.15 times; only writes at 1.07 times, 1,139 | `a92965a2` | Slower than the first detector's 142. A small excess starts the overload late, which is the price of refusing nothing in a slowdown |
 | The shared disk slows at 1,000,000/s | Reads stay within their limits; writes are normal 5 s after the disk | Not run at that rate. At 60,000/s on the shared machine, half of the disk's rate failed nothing, and a quarter gave 16,744 timeouts and 7 failovers | [Above](#a-slow-disk) | **Missed.** Three designs are listed there. One batch then takes over 2 s, before any slow sample |
 | Writes beyond the shared disk, at five sites | Under 0.1% unknown | 0 unknown and 96,446 refused, at three sites on the shared machine | [Above](#a-slow-disk) | Met at three sites; not run at five |
 | A node dies and returns, with data four times the cache | None refused from 2 s after the kill; at most three times the control | None refused at all. Control 2.3, 2.9, 11; from 2 s after the kill 6.6, 12.4, 19; at the return 326, 336, 348 | `92f5dbcd`, with the first detector | Refusals: met in that run. One of `982ccde9` had 79,121, and one of `1e245c28` on a disturbed host 2.3 million. **Latency: missed.** See below |
