@@ -18,7 +18,7 @@ The story now starts after the benchmark's 35 s, and no longer restarts the kill
 ## The manual
 
 **Wrong guess: that the manual was long because of its sentences or its history.** After the first pass, the pages outside the measurements averaged 12 words per sentence or table cell, and 19 had over 33.
-Nearly all of the rest states a limit, a rule or a remedy, which would be lost by a cut. So the manual is not shorter: by `wc -w` it grew from 72,000 words to 76,000, while the README shrank from 1,900 to 900. It is ordered so that a reader can stop earlier:
+Nearly all of the rest states a limit, a rule or a remedy, which would be lost by a cut. So the manual is not shorter: by `wc -w` it grew from 72,000 words to 77,000, while the README shrank from 1,900 to 900. It is ordered so that a reader can stop earlier:
 
 - The guarantees are grouped by subject, and how each is checked has its own page.
 - The protocol's sections start with an invariant and an example, and each rule has a title. That added about 1,800 words.
