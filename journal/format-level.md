@@ -89,3 +89,27 @@ and did not serve with an empty one.
 The first run of `upgrade` reported 20 stale default reads. All were HTTP reads with a token at nodes of 0.2.1, which documents them as `MONOTONIC`. The recorder now notes that level for those calls alone.
 
 `finalize` took 0.7 s for 15 nodes under load. A restart takes 4 s for a queue node and 16 s for a storage node, most of which is its warm-up.
+
+## With every format of 0.3.0
+
+`interrupted-upgrade` now sends keyed writes and aliases from before its first `finalize` until after the last. None may succeed at the previous level, and their histories are checked.
+With `--secure`, the cluster has an active master key from its start on 0.2.1: no node may encrypt before the level rises, and all must afterwards.
+
+All runs had three sites, on a machine that others shared. 47531ff4 has the fix of [bug 941](bugs/941-empty-node-serves-at-previous-level.md); its two runs were built just before its last rebase.
+
+| Scenario | This build | Load average | Operations | Result |
+| --- | --- | --- | --- | --- |
+| `interrupted-upgrade --secure` | 764f0600, with the new traffic | 150 to 270 | 1,703,030 | Passed |
+| `upgrade` | c6bc20d4, with the fixes of bugs 424 and 960 | 120 to 330 | 2,223,642 | **Failed P20**: 57 requests, in three bursts. The two large ones were at all sites and both builds at once, at a load average of about 300 |
+| `upgrade` | 47531ff4 | 140 to 675 | 2,079,290 | **Failed P20**: 4,885 requests. By the history, five failed at about 500 s, and the others in 40 s during which the machine ran out of memory |
+| `interrupted-upgrade --secure` | 47531ff4 | Up to 675 | | No result: its process ended when the kernel killed a JVM for lack of memory |
+| The same seed again | 47531ff4 | 50 to 160 | 1,228,319 | Passed |
+
+The reports of both failed runs list only violations of P20. The load is the likely cause, but only a run on an idle machine can show that.
+
+A script also used both builds' commands on a secured cluster of two sites. It sent idempotency keys and aliases through Java, HTTP and Redis with all nodes old, mixed, all new, and finalized.
+It activated a key by hand while the builds were mixed, and rolled back. After `finalize` it rotated the key, used the Java client of 0.2.1 with that release's token and feed position, and continued that release's backup with an encrypted increment.
+A new cluster restored from that chain had all 6,132 records, and found one by its alias. The script found [bug 960](bugs/960-new-write-at-previous-release.md), and passed with that fix, before the one of bug 941.
+
+The tests of stored data, backups and Java clients of all three releases passed on 47531ff4. `SecondReleaseUpgradeTest.releasedJavaClientWorks` failed once, at a load average of 350, and passed when it ran again.
+Its cause is unknown: the JDK's source launcher fails on an exception without a stack trace, and so hides it.
