@@ -167,6 +167,8 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Where it goes after the fence check](time-after-the-fence-check.md)
 - [Where it goes after the write path](time-after-the-write-path.md)
+- [Where it goes in 0.3.0](time-in-0.3.0.md)
+- [Earlier performance figures](earlier-performance.md)
 - [The first run of the multi-host script](first-multihost-run.md)
 - [The run in the target's shape](target-shape.md)
 - [400 million records at five sites](full-size-five-sites.md)

@@ -61,7 +61,7 @@ One run of each build on a 32-core machine of its own, whose host was disturbed,
 The capacity was about 520,000/s in that run. The latencies of the last two rows include the generator's own delay, which it caps at 200 ms; I did not measure that part.
 On the shared machine, 16 HTTP readers of 1 MB took the other client's `ANY` p99 from 4.8 to 26 before, and from 5.6 to 9.5 after. Their own rate fell from 1,490 to 980/s.
 
-A later run, of d24ec6af, was undisturbed. Its figures are in [the manual](../docs/performance.md#overload). What still misses its goal:
+A later run, of d24ec6af, was undisturbed. Its figures are in [the manual](earlier-performance.md#overload). What still misses its goal:
 
 - Beside the flood, the other client's `LATEST` p99 went from 3.2 to 15 ms, and its writes' from 12 to 33, where the goal is a doubling or 10 ms. Beside the large reader, its writes went from 11 to 40 ms.
   I suspect the flood's seals and acknowledgements, which run outside the turns, but took no profile.

@@ -59,7 +59,7 @@ With eight shards on a node it would save seven eighths of the fence packets, wh
 
 ## Where the time goes now
 
-Cores from `schedstat`, on different hosts. [The manual](../docs/performance.md) has these runs' latencies. None is of the full size.
+Cores from `schedstat`, on different hosts. [The earlier figures](earlier-performance.md) have these runs' latencies. None is of the full size.
 
 | Operations/s | 300,000 | 500,000 | 1,000,000 | The same with 0.2.1 |
 | --- | --- | --- | --- | --- |

@@ -46,7 +46,7 @@ The entries are now in pages, which are dropped as they expire. The collector th
 ## Thirty minutes
 
 With these changes, two runs of 30 minutes did 39,750 and 36,500 operations/s per core, against 33,700 in the run of 10 minutes before them.
-148 and 109 of 180 windows passed, against 16 of 60. [The manual](../docs/performance.md#the-whole-density) has their other figures. The hot set shifts in one window of six,
+148 and 109 of 180 windows passed, against 16 of 60. [The manual](earlier-performance.md#the-whole-density) has their other figures. The hot set shifts in one window of six,
 so a run in which every shift fails has at most 150. A third run, with [smaller index leaves](index-directory.md), averaged 4.8 cores in its first 18 minutes. Its report was lost.
 
 ## After the read path was rebuilt

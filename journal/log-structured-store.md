@@ -116,7 +116,7 @@ depend on the disk, and would be exceeded always under a high load. The rate aga
 
 ## At the full size
 
-[The run](../docs/performance.md#the-whole-density) cost 5.63 cores, where a quarter of the size had cost 4.87. The small runs, on another machine, had misled me.
+[The run](earlier-performance.md#the-whole-density) cost 5.63 cores, where a quarter of the size had cost 4.87. The small runs, on another machine, had misled me.
 
 Between shifts of the hot set, the read p99 of 5 s was mostly 4.3 to 8 ms. In the first 5 s after each of the ten shifts it was 23 ms or more, and all refusals followed a shift.
 In one sampled shift, reads rose from 45,000 to 92,000 a second with 130 to 180 in flight, and their latency tripled, while one node's shards were 60 to 85% busy. So the

@@ -78,6 +78,6 @@ This shows no regression, but it does not establish a gain: two of 0.1.0's runs 
 
 ## After the tuning of the log
 
-The commands of [the measurements](#measurements) again, alternating 0.1.0 and `a610dbb`. [Performance](../docs/performance.md#from-disk) has the results.
+The commands of [the measurements](#measurements) again, alternating 0.1.0 and `a610dbb`. [Performance](earlier-performance.md#from-disk) has the results.
 At most 0.11% of the CPU time was stolen, and no request failed. The disk did 48,000 to 49,000 reads/s and wrote 196 to 211 MiB/s for 0.1.0, against 20,000 and 58.
 Resident memory per stored record was 1,505 to 1,553 bytes against 1,230 to 1,279. The whole command took longer with the log, 160 to 185 s against 131 to 140; I did not time its phases.

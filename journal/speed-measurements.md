@@ -14,7 +14,7 @@ Five sites, 2 million records, 1,000,000 operations/s for 150 s, by reference an
 | 3 | 69,600 | 75,300; 28% stolen, 1.3% refused | 1.08 |
 
 Disk writes per write fell from 4.5 to 2.9 KB, and disk space per record rose from 1.19 to 1.83 KB. [The profile](main-job-cpu.md) says why the ratio is not 1.5.
-The single runs of that build are [in the manual](../docs/performance.md#other-loads-on-32-vcpus). By value it collapsed at this rate, on a disk that all five sites share.
+The single runs of that build are [among the earlier figures](earlier-performance.md#other-loads-on-32-vcpus). By value it collapsed at this rate, on a disk that all five sites share.
 
 ## On 8 vCPUs
 
@@ -102,7 +102,7 @@ Before the cut, the new build's read p99 was already 13, 9.5 and 6.7 ms, and tha
 
 That was [one of three causes](catch-up-pacing.md#slow-start-and-the-restart-after-a-cut). The machine on which I fixed them lost 13 to 26% to its host, and the cluster above saturated it:
 a read p99 of 31 ms before the cut, 40% of the links, and a lag p99 of 1,368 ms. One storage node and one queue node per site gave the earlier figures again, so
-[the manual](../docs/performance.md#a-catch-up-at-1-gbits) now uses that cluster. I did not run the larger one with the fixes.
+[the later runs](earlier-performance.md#a-catch-up-at-1-gbits) use that cluster. I did not run the larger one with the fixes.
 
 | Every run on the smaller cluster with default priorities | Lag p99, ms | Use of the links | Until current, s | Read p99, ms | Write p99, ms |
 | --- | --- | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ which had taken over 70 s at that write rate. The copy ended, and was right. The
 
 ## At the full size
 
-`bench --workload workloads/dense-site.toml --rate 30000 --warmup 45 --duration 600 --fault wipe-storage` ran twice at `858e1427`, on [the dense site](../../docs/performance.md#the-whole-density) with a retention of 512 MiB.
+`bench --workload workloads/dense-site.toml --rate 30000 --warmup 45 --duration 600 --fault wipe-storage` ran twice at `858e1427`, on [the dense site](../earlier-performance.md#the-whole-density) with a retention of 512 MiB.
 Other tests shared the disk and the CPUs, at load averages of up to 290, and requests were refused in both runs.
 
 **Both failed, because the node was not ready after 600 s.** The first was stopped there, with 18 of 19 GB copied. The second was left running.
