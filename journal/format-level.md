@@ -104,12 +104,14 @@ All runs had three sites, on a machine that others shared. 47531ff4 has the fix 
 | `upgrade` | 47531ff4 | 140 to 675 | 2,079,290 | **Failed P20**: 4,885 requests. By the history, five failed at about 500 s, and the others in 40 s during which the machine ran out of memory |
 | `interrupted-upgrade --secure` | 47531ff4 | Up to 675 | | No result: its process ended when the kernel killed a JVM for lack of memory |
 | The same seed again | 47531ff4 | 50 to 160 | 1,228,319 | Passed |
+| `upgrade`, with a new seed | 4c4b4b45, the release | 45 to 250 | 1,642,939 | Passed |
+| `interrupted-upgrade --secure` | The same | The same | 1,376,388 | Passed |
 
-The reports of both failed runs list only violations of P20. The load is the likely cause, but only a run on an idle machine can show that.
+The reports of both failed runs list only violations of P20. The load is the likely cause, but that is not shown. `RollingUpgradeTest` also failed once, with nine such requests at a load average of 240; it passed in the release's CI run.
 
 A script also used both builds' commands on a secured cluster of two sites. It sent idempotency keys and aliases through Java, HTTP and Redis with all nodes old, mixed, all new, and finalized.
 It activated a key by hand while the builds were mixed, and rolled back. After `finalize` it rotated the key, used the Java client of 0.2.1 with that release's token and feed position, and continued that release's backup with an encrypted increment.
 A new cluster restored from that chain had all 6,132 records, and found one by its alias. The script found [bug 960](bugs/960-new-write-at-previous-release.md), and passed with that fix, before the one of bug 941.
 
-The tests of stored data, backups and Java clients of all three releases passed on 47531ff4. `SecondReleaseUpgradeTest.releasedJavaClientWorks` failed once, at a load average of 350, and passed when it ran again.
+The tests of stored data, backups and Java clients of all three releases passed on 47531ff4, and on the release, as did that script. `SecondReleaseUpgradeTest.releasedJavaClientWorks` failed once, at a load average of 350, and passed when it ran again.
 Its cause is unknown: the JDK's source launcher fails on an exception without a stack trace, and so hides it.

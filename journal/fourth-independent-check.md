@@ -88,6 +88,16 @@ The feeds then resumed from their positions, and were complete. Up to 882 SDK ca
 
 No history showed bug 941 as a violation: refusals are always allowed, and no key gets both string and hash commands. It was found in the counts of refusals by cause, and such a refusal now fails a run.
 
+## On the release
+
+After the last change of code, the whole check ran once on `4c4b4b45` with the new seed 7719, at a load average of 45 to 250. **All ten runs passed.**
+
+| Runs | Size |
+| --- | --- |
+| Six histories through every interface: `secure`, `bulk-load`, `slow-network`, `takeover`, `full-logs` and `queue-groups` | 1,562,675 calls under 73 faults |
+| `lineal check` with `aliases`, `alias-takeover` and `idempotency` | 587,358 operations |
+| The simulator | 2,000 seeds. None met the open bug 940, which fails about one in 5,000 |
+
 ## Can the checks fail?
 
 The checker reported each of 35 alterations of a recorded history. These faults were planted in copies of the product:
@@ -112,7 +122,7 @@ My wrong guess was a violation in the first history, whose scans of single repli
 
 - Time limits and availability: P14, P16, P20, P22, P27 and F6. SDK calls at a cut-off site were checked for their answers, and only counted by outcome.
 - Wrong clocks, full and slow disks, node changes, drains, rebuilds and upgrades on processes. The simulator has most of them.
-- The changes after 50a2ab73, and the deletion of a journal's surplus spares, which no counter showed.
+- The deletion of a journal's surplus spares, which no counter showed.
 - Restores to a time, key prefixes, quotas and the audit log.
 - A feed in parts, the SDKs' `modify` and `scan`, and a record with several aliases.
 - No fault was planted in the alias protocol or the encryption. Their checks saw only altered histories and unencrypted clusters.
