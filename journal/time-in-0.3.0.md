@@ -34,6 +34,21 @@ Every node applies every write, so no node finishes last, and the tail is that o
 [Two earlier runs](earlier-performance.md#an-early-build-of-030-against-021) at 1,000,000/s failed 6 and 19% of their requests on a disturbed host, and I suspected the new admission control.
 In six further runs 0.3.0 failed none, while 0.2.1 failed 0.4 to 6.2% in its four complete ones. None of those had over 1.3% stolen, so how the two compare on a heavily disturbed host is not settled.
 
+## A regression at a node's return
+
+One disturbed run with [the second overload detector](jitter.md#the-second-detector) had refused requests from a node's kill on. So [that case](../docs/performance.md#a-node-dies-and-returns) ran in three undisturbed alternating pairs.
+
+| `ANY` read p99, ms | `764f0600` | `4c4b4b45` |
+| --- | --- | --- |
+| Before the kill | 2.3; 2.4; 3.2 | 2.1; 2.1; 2.3 |
+| The first 2 s after it | 81; 103; 176 | 82; 92; 258 |
+| While the node is down | 27; 27; 46 | 7.5; 7.2; 20 |
+| At its return | 71; 56; 75 | **696; 524; 151** |
+| Refused requests, all at the return and by the client's throttle | 0; 0; 0 | **100,821**; 0; 0 |
+
+Neither refused a request while the node was down, and no answer was wrong. The later build is better in that period, and worse at the return, in every pair.
+The builds differ in many changes, and I did not bisect them. A single run of `92f5dbcd`, before the second detector and on another host, had 6.6 and 326 ms, so that detector is probably not the whole cause.
+
 ## What stands in the way
 
 No further design was measured against the goal of 1.6 times per core. [The attempts](cheaper-cycles.md#what-stands-in-the-way) and [the disk's stalls](time-after-the-write-path.md#what-stands-in-the-way) stand as they were.
