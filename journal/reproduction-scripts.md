@@ -52,6 +52,15 @@ Each passed when it ran again. The load is the likely cause, but no run on an id
 `replay_after_a_site_crash_runs_out_of_memory` needs 5.5 million writes in 150 s, and got 1.1 million at a load average of 200.
 `StoredPartitionTest.replayForgetsTheWriteIdsThatHaveExpiredInTheLog` checks [its cause](bugs/021-replay-runs-out-of-memory.md).
 
+## On the release
+
+The set ran once more on the code of `4c4b4b45`, with the adapted copies, ten at a time and beside little else. **133 of 135 passed**, among them the one that needs an idle machine.
+
+| Script | What happened |
+| --- | --- |
+| `overlapping_restores_revive_deleted_keys` | The restore ended before the script could pause it, also in three repeats. With 500,000 keys instead of 200,000, it passed |
+| `paused_node_never_finds_new_queue_nodes` | The node's process had ended, which is [unexplained](bugs/920-node-ended-after-its-warm-up.md). Three repeats passed |
+
 ## Also seen
 
 17 of the 134 kept node logs with a warm-up say that it failed. In the one that I read, a request of the scratch cluster was refused as unreachable, which ends the warm-up. Such a node serves, but is slow at first.

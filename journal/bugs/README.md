@@ -35,6 +35,8 @@ An open bug's test is marked `@ExpectedToFail`, and [the known issues](../../doc
 | [282](282-drain-cuts-long-pipeline.md) | A planned stop cut a long Redis pipeline, which its client would resend whole | partly fixed; the rest is a limit |
 | [284](284-end-of-abandoned-pipeline-overwrites.md) | The end of an abandoned pipeline overwrote a later write | fixed with an idempotency key; without one, partly fixed and the rest a limit |
 | [324](324-lone-site-on-earlier-copies.md) | A site on disk copies from when it was the only one serves until another site answers | partly fixed; the rest is a limit |
+| [920](920-node-ended-after-its-warm-up.md) | A storage node ended without a message after its warm-up | open |
+| [921](921-returning-node-delays-reads.md) | A node's return delays reads more than it did | open |
 | [940](940-incomplete-leader-awaits-clocks.md) | An incomplete leader does not serve its own expiring records during a cut | open |
 | [1026](1026-new-leader-counts-earlier-imports.md) | A handover during a catch-up makes the site refuse writes | open |
 
